@@ -14,4 +14,4 @@ A model that tested the [evidence for cancellations](../../docs/reference/wallet
 
 **Cost.** One more closed slot for a cancellation that follows another store's closed slot, or that starts after its own slot's first phase, and one for a change of the number with stored payments. It was not timed.
 
-**Left.** If another device's transfer takes the revoked slot at that moment, the change of the number has no marker.
+Another device's transfer could take the revoked slot, so [a stored flag](backup-misses-a-new-number-or-expiry.md) has replaced the second fix.

@@ -8,6 +8,6 @@
 
 **Fix.** The first poll requires a marker for each stored payment that has expired although its time is in the future. After that time no backup makes it.
 
-**Left.** A reopening also forgets that a repeat has shortened a payment's lifetime. The store does not show that.
+A reopening also forgot that a repeat had shortened a payment's lifetime. [One stored flag](backup-misses-a-new-number-or-expiry.md) now covers both, and has replaced this fix.
 
 **Test.** `backup_makes_no_payment_that_expired_early_before_a_reopening`. **Cost:** one pass over the queue at each opening.

@@ -1,7 +1,8 @@
 //! Explicit-state models of the protocol, checked with [`stateright`]. The crate root models voting
 //! and disk-loss recovery for one slot, [`checkpoint`] the signing of checkpoints, [`pruning`] their
 //! use, [`key_changes`] a seat with several keys, [`freeze`] the issuer's orders, [`devices`] the agreement
-//! among one account's devices, and [`ownership`] the rules by which one of them skips it.
+//! among one account's devices, [`ownership`] the rules by which one of them skips it, and [`unpaid_reports`] and
+//! [`backups`] the report that a payment is never made.
 //!
 //! An owner has signed the requests of a [`Scenario`] for one slot. The adversary controls every
 //! client and relay, f validators and, unless [`Scenario::has_honest_owner`] is set, the owner. It
@@ -45,6 +46,7 @@
 //! run together, and a watermark is copied or restored only beside an empty disk.
 
 mod action;
+pub mod backups;
 mod checker;
 pub mod checkpoint;
 mod config;

@@ -25,8 +25,10 @@ pub enum Rule {
     OnlyAuthorOwns,
     /// A copy of a store is not the author of the original's open transfer.
     CopyLosesClaim,
-    /// A copy knows that it is one. The product cannot ensure this before the original has signed.
+    /// A copy has another identity, and so knows that it is one. The snapshot of a machine does not.
     DetectCopies,
+    /// Such a copy of an owner still closes the slot before it reports a payment as unpaid.
+    CopyRemembersOwner,
     /// A cancellation leaves the next slot shared, also for the last owner.
     CancellationEndsOwnership,
     /// The same for the store that has fenced the slot.
@@ -140,6 +142,8 @@ struct Store {
     decision: Option<Decision>,
     /// The store of which this is an undetected backup.
     original: Option<u8>,
+    /// The owner of which this is a detected copy, if it has forgotten that.
+    forgotten_owner: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -372,7 +376,8 @@ impl Model for OwnershipModel {
         if self.has_copy && state.stores.len() == usize::from(self.store_count) {
             actions.extend((0..self.store_count).map(|source| Action::CopyStore { source }));
         }
-        if let Some(backup @ &Store { original: Some(original), .. }) = state.stores.last()
+        if let Some(backup) = state.stores.last()
+            && let Some(original) = backup.original.or(backup.forgotten_owner)
             && self.can_pass_check(state, backup, original)
         {
             actions.push(Action::ReportUnpaid { original });
@@ -396,9 +401,12 @@ impl Model for OwnershipModel {
                     }
                     copy.original = Some(source);
                 } else if !self.lacks_rule(Rule::DetectCopies) {
+                    let is_forgotten =
+                        copy.built.is_none() && self.lacks_rule(Rule::CopyRemembersOwner);
                     copy.built.take_if(|_| !self.lacks_rule(Rule::CopyLosesClaim));
                     if copy.access == Access::Owned {
-                        copy.access = Access::Foreign;
+                        (copy.access, copy.forgotten_owner) =
+                            (Access::Foreign, is_forgotten.then_some(source));
                     }
                 }
                 next.stores.push(copy);

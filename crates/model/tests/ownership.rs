@@ -45,6 +45,7 @@ fn each_rule_is_needed() {
         (Rule::OnlyAuthorOwns, TWO_STORES, ONE_OWNER),
         (Rule::CopyLosesClaim, STORE_AND_COPY, ONE_OWNER),
         (Rule::DetectCopies, STORE_AND_COPY, ONE_OWNER),
+        (Rule::CopyRemembersOwner, STORE_AND_COPY, UNPAID_REPORT),
         (Rule::CancellationEndsOwnership, TWO_STORES, NO_ACCOUNT_LOCK),
         (Rule::FenceGrantsNoOwnership, TWO_STORES, NO_ACCOUNT_LOCK),
         (Rule::RequirePreviousCertificate, TWO_STORES, NO_ACCOUNT_LOCK),
@@ -77,6 +78,28 @@ fn payment_that_is_reported_as_unpaid_is_never_made_and_each_rule_is_needed() {
         ReadAfterExpiry,
     ] {
         let outcome = check_unpaid_reports(UnpaidReportModel { removed_rule: Some(rule) });
+        assert_eq!(outcome.violated_invariant, Some(NEVER_PAID), "{rule:?}");
+    }
+}
+
+#[test]
+fn no_copy_makes_a_payment_that_the_other_has_ended_and_each_rule_is_needed() {
+    use quorumpay_model::backups::{BackupModel, Rule::*, check_backups};
+
+    let outcome = check_backups(BackupModel { removed_rule: None });
+    println!("{outcome:?}");
+    assert!(outcome.is_success(), "{outcome:?}");
+    for rule in [
+        RequireUndecidedSlot,
+        StoreForeignDecision,
+        CloseSlotAfterRenumbering,
+        BlockAfterFormerNumber,
+        StoreShortenedExpiry,
+        BlockUncoveredPayment,
+        IgnoreListedRepeat,
+    ] {
+        let outcome = check_backups(BackupModel { removed_rule: Some(rule) });
+        println!("{rule:?}: {outcome:?}");
         assert_eq!(outcome.violated_invariant, Some(NEVER_PAID), "{rule:?}");
     }
 }

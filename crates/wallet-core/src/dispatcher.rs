@@ -254,7 +254,7 @@ impl<S: Store> Dispatcher<S> {
                 return self.execute_command(Command::Enqueue(vec![refund.payment.into()]));
             }
             Command::ListUnfinished(responder) => {
-                drop(responder.send(self.machine.list_unfinished()))
+                drop(responder.send(self.machine.export_unfinished()))
             }
             Command::ListFailed(responder) => drop(responder.send(self.machine.list_failed())),
             Command::ReadTransfer(sequence, responder) => {

@@ -103,7 +103,7 @@ pub enum WalletError {
     /// The payment stays queued, and the wallet can still make it.
     #[error(
         "payment {0:?} stays queued, because a transfer whose certificate is missing may have made \
-         it, or another store has closed a slot and may have cancelled it. The wallet can still make it, so \
+         it, or another store may have cancelled or refused it. The wallet can still make it, so \
          never use a new idempotency key: confirm the repeat, cancel the payment, or for a missing \
          certificate restore the wallet with an indexer"
     )]

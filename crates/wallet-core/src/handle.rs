@@ -84,7 +84,8 @@ impl WalletHandle {
         self.send_command(Command::Enqueue(requests)).await
     }
 
-    /// Returns the payments that the wallet holds, in the order in which it will make them.
+    /// Returns the payments that the wallet holds, in the order in which it will make them. From then on, repeating
+    /// a [`WalletError::Blocked`] one does not make it, so that the list is safe to pass to [`Self::enqueue`].
     pub async fn list_unfinished(&self) -> Result<Vec<UnfinishedPayment>, WalletError> {
         let (responder, payments) = oneshot::channel();
         self.send_command(Command::ListUnfinished(responder)).await?;

@@ -48,6 +48,11 @@ pub trait Store: Send + 'static {
     fn get_identity(&self) -> Option<Vec<u8>> {
         None
     }
+
+    /// Returns false if [`Self::get_identity`] holds only for this opening, so that another one proves no copy.
+    fn has_durable_identity(&self) -> bool {
+        true
+    }
 }
 
 /// A store for tests and simulations. Clones share the contents, so they outlive a wallet's crash.

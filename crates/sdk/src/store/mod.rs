@@ -59,12 +59,17 @@ pub struct HostStore {
     wallet: Id,
     has_fencing: bool,
     identity: Vec<u8>,
+    has_durable_identity: bool,
     cache: Arc<Mutex<Cache>>,
 }
 
 impl Store for HostStore {
     fn get_identity(&self) -> Option<Vec<u8>> {
         Some(self.identity.clone())
+    }
+
+    fn has_durable_identity(&self) -> bool {
+        self.has_durable_identity
     }
 
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
@@ -98,9 +103,10 @@ impl HostStore {
     /// A store without an `identity` gets a new one at each opening, and so owns a slot only until it is closed.
     pub fn new(host: Host, wallet: Id, has_fencing: bool, identity: Option<String>) -> Self {
         let identity = identity.filter(|text| !text.is_empty());
+        let has_durable_identity = identity.is_some();
         let identity =
             identity.map_or_else(|| rand::random::<[u8; 16]>().into(), String::into_bytes);
-        Self { host, wallet, has_fencing, identity, cache: Arc::default() }
+        Self { host, wallet, has_fencing, identity, has_durable_identity, cache: Arc::default() }
     }
 
     /// Returns false if the store is empty. The next flush completes the migration of format 1.

@@ -45,8 +45,12 @@ impl<S: Store> WalletMachine<S> {
         self.state.detached.has_state(key, PaymentState::is_blocked)
     }
 
-    /// A cancellation frees its key, so a repeat is a new request even if a newer copy has cancelled the payment.
+    /// A cancellation frees its key, so a repeat is a new request even if a newer copy has cancelled the payment. That does not
+    /// hold for one that the application may have taken from the store itself.
     fn queue_possibly_cancelled(&mut self, payments: &[Payment], statuses: &mut [PaymentStatus]) {
+        if self.has_exported_payments {
+            return;
+        }
         let keys = payments.iter().map(|payment| &payment.key).zip(statuses);
         for (key, status) in Vec::from_iter(keys.filter(|(key, _)| self.is_possibly_cancelled(key)))
         {
@@ -128,15 +132,17 @@ impl<S: Store> WalletMachine<S> {
         self.state.apply_to_detached(is_refused, &event);
     }
 
-    /// Takes a closed slot by which a newer copy may have cancelled any payment that the store had at its opening,
-    /// and detaches those.
-    pub(super) fn refuse_loaded_payments(&mut self, is_selected: impl Fn(PaymentState) -> bool) {
-        let is_refused = |each: &QueuedPayment| {
+    /// Detaches the payments that the store had at its opening and that `is_selected` accepts, because a newer copy may
+    /// have ended them. One that an earlier release has left unconfirmed waits anyway.
+    pub(super) fn block_loaded_payments(&mut self, is_selected: impl Fn(&QueuedPayment) -> bool) {
+        let unconfirmed_keys = self.state.get_unconfirmed_keys().clone();
+        let is_blocked = |each: &QueuedPayment| {
             each.is_loaded
-                && is_selected(each.state)
+                && is_selected(each)
                 && !self.confirmed_keys.contains(&each.payment.key)
+                && !unconfirmed_keys.contains(&each.payment.key)
         };
-        self.state.apply_to_selected(usize::MAX, is_refused, &PaymentEvent::DetectCancellation);
+        self.state.apply_to_selected(usize::MAX, is_blocked, &PaymentEvent::DetectCancellation);
     }
 
     /// Exempts `keys` from [`Self::check_repeats`] until the wallet is closed. Payments that a missing
@@ -171,7 +177,7 @@ impl<S: Store> WalletMachine<S> {
                 if sequence >= self.state.blocking_sequence
                     && self.copy_check.may_precede_opening(sequence)
                 {
-                    self.refuse_loaded_payments(|state| state == PaymentState::Blocked);
+                    self.block_loaded_payments(|each| each.state == PaymentState::Blocked);
                 }
             } else if is_foreign && is_from_other_device {
                 self.record_followed_transfer(transfer);

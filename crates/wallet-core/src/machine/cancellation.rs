@@ -31,6 +31,13 @@ impl<S: Store> WalletMachine<S> {
         self.state.queue.iter_entries().chain(detached).map(describe).collect()
     }
 
+    /// Like [`Self::list_unfinished`], for an application that may pass the payments back to [`Self::enqueue`]. Until the
+    /// wallet is closed, only [`Self::confirm_repeats`] then makes one that a newer copy may have ended.
+    pub fn export_unfinished(&mut self) -> Vec<UnfinishedPayment> {
+        self.has_exported_payments = true;
+        self.list_unfinished()
+    }
+
     /// Returns the stored payments that have failed, oldest first. Each stays until
     /// [`Self::forget_failed`], or until another payment with its key is stored.
     pub fn list_failed(&self) -> Vec<FailedPayment> {
@@ -117,15 +124,15 @@ impl<S: Store> WalletMachine<S> {
     /// Completes the prepared cancellations whose check has ended, and that no caller has completed. It
     /// repeats a check that got no answer.
     pub(super) fn finish_cancellations(&mut self) -> Result<(), WalletError> {
-        // No call bounds the wait of an expired payment, so it outlasts any failure that leaves its result open.
-        if !self.is_checking_copies()
-            && (self.is_next_slot_used() || self.is_revoking())
-            && self.state.queue.has_overdue_payments()
-        {
-            self.start_copy_check();
-        }
         if self.is_checking_copies() || self.state.queue.get_cancelling_keys().is_empty() {
             return Ok(());
+        }
+        // No call waits for these payments, so they outlast any failure that leaves their result open.
+        if self.is_next_slot_used() || self.is_revoking() {
+            self.start_copy_check();
+            if self.is_checking_copies() {
+                return Ok(());
+            }
         }
         match self.cancel_payments(&Vec::from_iter(self.state.queue.get_cancelling_keys().clone()))
         {
@@ -269,6 +276,7 @@ impl<S: Store> WalletMachine<S> {
             proven_sequence: self.proven_sequence,
             has_pending: self.state.get_pending().is_some(),
             has_proposal: self.state.get_proposal().is_some(),
+            has_failed_lookup: self.search.has_failed,
             is_outdated: self.state.header.needs_restore,
             is_stopped: self.restore.is_stopped(),
         }

@@ -71,6 +71,8 @@ pub(super) struct NextSlot {
     pub proven_sequence: Sequence,
     pub has_pending: bool,
     pub has_proposal: bool,
+    /// Whether the slot is used, and an indexer has not returned its certificate.
+    pub has_failed_lookup: bool,
     /// Whether the store is an outdated copy, or has an imported key.
     pub is_outdated: bool,
     /// Whether the wallet waits for the user to restore it.
@@ -86,10 +88,14 @@ impl CopyCheck {
         // A proposal can lose its slot, so it does not count as a known transfer.
         let knows_transfers = slot.proven_sequence <= slot.sequence + u64::from(slot.has_pending);
         let is_own_slot = self.pending_sequence == Some(slot.sequence) && knows_transfers;
+        let is_behind = slot.proven_sequence > slot.sequence && !is_own_slot;
         if self.is_newest_copy(slot.sequence) && !slot.is_outdated && knows_transfers {
             CopyStatus::Verified
-        } else if slot.is_outdated || (slot.proven_sequence > slot.sequence && !is_own_slot) {
+        } else if slot.is_outdated || (is_behind && (slot.is_stopped || slot.has_failed_lookup)) {
             CopyStatus::UnknownTransfer
+        } else if is_behind {
+            // The certificate will show whose transfer has used the slot.
+            CopyStatus::Unchecked
         } else {
             self.status
         }

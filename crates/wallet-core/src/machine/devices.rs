@@ -129,8 +129,9 @@ impl<S: Store> WalletMachine<S> {
         let renumbered = Device { number, first_sequence: self.state.header.next_sequence };
         let device = stored.filter(|device| device.number == number).unwrap_or(renumbered);
         self.state.set_device(device, requested.is_none());
-        if stored.is_some_and(|old| old.number != number) {
-            self.mark_renumbering();
+        if let Some(old) = stored.filter(|old| old.number != number) {
+            (self.state.backups.former_number, self.state.backups.needs_closed_slot) =
+                (Some(old.number), true);
         }
     }
 

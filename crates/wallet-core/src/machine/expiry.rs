@@ -3,7 +3,7 @@
 
 use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 
-use super::{ActionResult, InFlight, WalletMachine, payment_state::Lifetime};
+use super::{ActionResult, InFlight, WalletMachine};
 use crate::{PaymentRequest, PaymentStatus, Store, WalletError};
 
 /// A transfer needs up to three round trips and their commits after its payments are selected.
@@ -18,8 +18,6 @@ pub(super) struct ExpiryMargin {
     level: u32,
     /// That of the last successful action.
     pub action_duration: Duration,
-    /// Whether the wallet has searched its store for payments that an earlier opening's margin has ended.
-    has_loaded_expiries: bool,
 }
 
 impl ExpiryMargin {
@@ -110,9 +108,6 @@ impl<S: Store> WalletMachine<S> {
             self.expiry_margin.level = 0;
         }
         let unix_now = (now + unix_time).saturating_sub(time);
-        if !std::mem::replace(&mut self.expiry_margin.has_loaded_expiries, true) {
-            self.load_early_expiries(unix_now);
-        }
         let mut keys = self.state.expire_payments(unix_now);
         let revoking_keys = self.state.queue.get_revoking_keys();
         if !self.state.is_revoked() && keys.iter().any(|key| revoking_keys.contains(key)) {
@@ -127,17 +122,6 @@ impl<S: Store> WalletMachine<S> {
         if !keys.is_empty() {
             keys.into_iter().for_each(|key| self.unpaid_reports.record_expiry(key));
             self.start_copy_check();
-        }
-    }
-
-    /// A backup would still make a stored payment that has expired before its time, so its report needs a marker.
-    fn load_early_expiries(&mut self, unix_now: Duration) {
-        let detached = self.state.detached.select_entries(|_| true);
-        for entry in self.state.queue.get_stored().iter().chain(detached) {
-            if matches!(entry.lifetime, Lifetime::Over { expires_at, .. } if expires_at > unix_now)
-            {
-                self.unpaid_reports.record_cancellation(entry.payment.key.clone());
-            }
         }
     }
 

@@ -204,8 +204,8 @@ pub enum RetryReason {
     )]
     MissingHistory,
     #[error(
-        "{0} stored payment(s) wait, because another store has closed a slot, and may have cancelled them: \
-         repeat, confirm or cancel each"
+        "{0} stored payment(s) wait, because another store may have cancelled or refused them: \
+         confirm or cancel each"
     )]
     PossiblyCancelled(usize),
     #[error(transparent)]

@@ -133,6 +133,8 @@ pub struct WalletMachine<S> {
     pub(crate) state: State<S>,
     /// The keys whose possible repeat the user has confirmed since the opening.
     confirmed_keys: BTreeSet<IdempotencyKey>,
+    /// Whether [`Self::export_unfinished`] was called since the opening.
+    has_exported_payments: bool,
     /// The last transfer of another device that the check for a newer copy has found accepted.
     foreign_proposal: Option<Transfer>,
     recipients: Recipients,
@@ -202,6 +204,7 @@ impl<S: Store> WalletMachine<S> {
             key,
             state,
             confirmed_keys: BTreeSet::new(),
+            has_exported_payments: false,
             foreign_proposal: None,
             recipients: Recipients::default(),
             nonce_generator: ChaCha20Rng::from_seed(seed),
@@ -391,6 +394,7 @@ impl<S: Store> WalletMachine<S> {
         if !self.state.queue.get_stored().is_empty() {
             self.activate_unused_store();
         }
+        self.update_backup_differences();
         self.state.bind_network(*self.network.get_id());
         self.state.commit()
     }

@@ -337,6 +337,7 @@ impl<S: Store> WalletMachine<S> {
         }
         // At least one of the f + 1 highest replies is honest, and only credits can follow it.
         let balance = balances[max_faulty].max(self.state.header.proven_balance);
+        self.block_possibly_refused_payments(balance);
         self.state.header.proven_balance = balance;
         if !self.has_account() {
             self.unpaid_reports.record_unused_address();
@@ -451,7 +452,7 @@ impl<S: Store> WalletMachine<S> {
         self.state.record_expiry_proof(&certificate);
         self.state.withdraw_signed_payments();
         if may_be_cancellation_of_copy {
-            self.refuse_loaded_payments(|state| !state.is_ending());
+            self.block_loaded_payments(|each| !each.state.is_ending());
         }
         if !self.state.queue.get_cancelling_keys().is_empty() {
             self.start_copy_check();

@@ -16,7 +16,9 @@ use quorumpay_protocol::{
     Sequence, SignedTransfer, Transfer,
     codec::get_encoded_length,
     expiry::Revocation,
-    proposal::{AcceptorReport, Ballot, Proposal, ProposalTerms, ProposedTransfer},
+    proposal::{
+        AcceptorReport, Ballot, Proposal, ProposalTerms, ProposedTransfer, get_device_number,
+    },
 };
 
 use super::{
@@ -32,8 +34,6 @@ pub(super) struct Revoker {
     next_step: Step,
     /// Whether a state query precedes that step. It finds the cause of a failure.
     needs_query: bool,
-    /// Whether the store lacked this revocation at its opening.
-    is_new: bool,
     /// The highest round of the decision's instance that this store has used or seen.
     round: u64,
     /// Those of the latest call that waits for the slot, until they are used up.
@@ -101,7 +101,6 @@ impl<S: Store> WalletMachine<S> {
         }
         if !self.state.is_revoked() {
             self.state.set_revocation(None);
-            self.revoker.is_new = true;
             (self.failure_count, self.retry_time) = Default::default();
         }
     }
@@ -121,12 +120,14 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Returns whether a newer copy may have cancelled loaded payments by the `certified` transfer of the next slot.
-    /// A store that has stored the revocation before its opening, and has the decision, has only been interrupted.
+    /// A store that has found the slot undecided before its opening, and has the decision, has only been interrupted.
     pub(super) fn may_be_cancellation_of_copy(&self, certified: &Transfer) -> bool {
         let sequence = certified.get_slot().sequence;
-        let is_new = self.revoker.is_new && self.revoker.sequence == sequence;
-        let is_resumed = !is_new && self.state.get_decision().is_some();
-        certified.is_cancellation() && !is_resumed && self.copy_check.may_precede_opening(sequence)
+        let is_resumed = self.state.backups.is_decision_own && self.state.get_decision().is_some();
+        let has_former_number = (self.state.backups.former_number)
+            .is_some_and(|number| get_device_number(certified) == Some(number));
+        ((certified.is_cancellation() && !is_resumed) || has_former_number)
+            && self.copy_check.may_precede_opening(sequence)
     }
 
     /// Forgets an action in flight that would complete a transfer of the revoked slot. The caller then returns
@@ -273,9 +274,10 @@ impl<S: Store> WalletMachine<S> {
         match step {
             Step::Promise { candidate, .. } => {
                 if report.transfer.is_none() {
+                    self.state.backups.is_decision_own = true;
                     self.copy_check.record_undecided_slot(proposal.slot.sequence);
                     if candidate.is_cancellation() {
-                        self.unpaid_reports.record_undecided_slot();
+                        self.unpaid_reports.record_undecided_slot(proposal.slot.sequence);
                     }
                 }
                 let decision = report.transfer.unwrap_or(candidate);

@@ -5,7 +5,9 @@
 //! | The wallet knows the account's transfers | Another device may have paid the key | A quorum at the open slot, or a new own transfer |
 //! | The account has a marker, unless the payment was stored with its expiry time | A backup would make the payment | A new own transfer, which outdates a backup; or a closed slot, which blocks its payments |
 //!
-//! So a busy wallet sends no request for either. `quorumpay_model::unpaid_reports` checks these rules.
+//! So a busy wallet sends no request for either. A refusal leaves no marker, nor can an address without a credit. So a
+//! copy of a store blocks the payments that its original may have ended in that way. `quorumpay_model::backups` and
+//! `quorumpay_model::unpaid_reports` check these rules.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,9 +18,9 @@ use quorumpay_protocol::{Amount, Sequence, Transfer};
 
 use super::{
     CopyStatus, RestoreState, WalletMachine,
-    payment_state::{Lifetime, PaymentEvent, QueuedPayment},
+    payment_state::{Lifetime, PaymentEvent, PaymentState, QueuedPayment},
 };
-use crate::{IdempotencyKey, Store};
+use crate::{AccountKey, IdempotencyKey, Store};
 
 /// Each cancellation or expiry starts an epoch. Evidence counts for the epochs that had started when its request
 /// or transfer was built.
@@ -30,6 +32,7 @@ pub(super) struct UnpaidReports {
     /// That of the last ballot that has found no decision. A copy that has an earlier decision takes the
     /// cancellation for its own, and keeps its payments.
     undecided_epoch: u64,
+    undecided_sequence: Option<Sequence>,
     /// The epoch of each payment that lacks the evidence of the module's first or second row.
     unread_epochs: BTreeMap<IdempotencyKey, u64>,
     unmarked_epochs: BTreeMap<IdempotencyKey, u64>,
@@ -39,14 +42,14 @@ pub(super) struct UnpaidReports {
 
 impl UnpaidReports {
     pub fn record_cancellation(&mut self, key: IdempotencyKey) {
-        self.shortened_keys.insert(key.clone());
-        self.record_expiry(key);
+        self.record_expiry(key.clone());
+        self.unmarked_epochs.insert(key, self.epoch);
     }
 
     pub fn record_expiry(&mut self, key: IdempotencyKey) {
         self.epoch += 1;
-        if let Some(key) = self.shortened_keys.take(&key) {
-            self.unmarked_epochs.insert(key, self.epoch);
+        if self.shortened_keys.contains(&key) {
+            self.unmarked_epochs.insert(key.clone(), self.epoch);
         }
         self.unread_epochs.insert(key, self.epoch);
     }
@@ -63,9 +66,9 @@ impl UnpaidReports {
         self.transfer_epoch = self.epoch;
     }
 
-    /// Takes the last action's proof that the next slot is revoked, and has no decision yet.
-    pub fn record_undecided_slot(&mut self) {
-        self.undecided_epoch = self.action_epoch;
+    /// Takes the last action's proof that the slot with `sequence` is revoked, and has no decision yet.
+    pub fn record_undecided_slot(&mut self, sequence: Sequence) {
+        (self.undecided_epoch, self.undecided_sequence) = (self.action_epoch, Some(sequence));
         self.record_open_slot();
     }
 
@@ -94,6 +97,9 @@ impl<S: Store> WalletMachine<S> {
         let detached = self.state.detached.select_entries(|_| true);
         for entry in self.state.queue.get_stored().iter().chain(detached) {
             let key = || entry.payment.key.clone();
+            if self.state.backups.has_later_expiry && entry.lifetime.get_expiry().is_some() {
+                self.unpaid_reports.record_earlier_expiry(key());
+            }
             match entry.lifetime {
                 Lifetime::Over { .. } => self.unpaid_reports.record_expiry(key()),
                 _ if entry.state.is_ending() => self.unpaid_reports.record_cancellation(key()),
@@ -116,19 +122,40 @@ impl<S: Store> WalletMachine<S> {
         let reports = &mut self.unpaid_reports;
         if is_own {
             reports.unread_epochs.retain(|_, epoch| *epoch > reports.transfer_epoch);
-            reports.record_marker(reports.transfer_epoch);
+            if !self.state.backups.needs_closed_slot {
+                reports.record_marker(reports.transfer_epoch);
+            }
         } else if transfer.is_cancellation() {
             reports.record_marker(reports.undecided_epoch);
+            if reports.undecided_sequence == Some(transfer.get_slot().sequence) {
+                self.state.backups.needs_closed_slot = false;
+            }
         }
     }
 
-    /// A backup takes transfers with a new device number for another device's, so they are no marker for the payments
-    /// that it may have. One closed slot blocks all of those.
-    pub(super) fn mark_renumbering(&mut self) {
-        let count = self.state.queue.get_stored().len() + self.state.detached.count_cancelling();
-        if count > 0 && self.can_close_slot() {
-            self.revoke_next_slot();
+    /// Precedes a commit, which stores how a backup may differ in the payments that are still unfinished.
+    pub(super) fn update_backup_differences(&mut self) {
+        self.state.backups.has_later_expiry = !self.unpaid_reports.shortened_keys.is_empty();
+    }
+
+    /// Precedes the change of the proven balance to `balance`. In a copy of a store, it blocks the payments that the
+    /// original may have refused: for the old balance, which is a lower bound of the original's, or for its signer.
+    pub(super) fn block_possibly_refused_payments(&mut self, balance: Amount) {
+        let (old_balance, fee) = (self.state.header.proven_balance, self.network.get_opening_fee());
+        let has_signer = matches!(self.key, AccountKey::External(_));
+        if !self.state.has_copied_payments() || (balance == old_balance && !has_signer) {
+            return;
         }
+        let (mut remaining, mut keys) = (Some(old_balance), BTreeSet::new());
+        for entry in self.state.queue.get_stored().iter().filter(|each| each.is_loaded) {
+            remaining = remaining.and_then(|rest| {
+                rest.checked_sub(entry.payment.output.amount)?.checked_sub(fee.amount)
+            });
+            if (remaining.is_none() || has_signer) && entry.state == PaymentState::Queued {
+                keys.insert(entry.payment.key.clone());
+            }
+        }
+        self.block_loaded_payments(|each| keys.contains(&each.payment.key));
     }
 
     /// Ends the detached payments that have their evidence, and forgets the payments that have ended.
@@ -160,11 +187,14 @@ impl<S: Store> WalletMachine<S> {
             return;
         }
         self.revoker.record_action(now);
-        let is_paying = self.iter_next_outputs().next().is_some() && self.failure_count == 0;
-        if is_paying || self.is_revoking() || self.restore != RestoreState::NotNeeded {
+        let needs_marker = !self.unpaid_reports.unmarked_epochs.is_empty() && self.can_close_slot();
+        let is_transfer_enough = self.iter_next_outputs().next().is_some()
+            && self.failure_count == 0
+            && !(needs_marker && self.state.backups.needs_closed_slot);
+        if is_transfer_enough || self.is_revoking() || self.restore != RestoreState::NotNeeded {
             return;
         }
-        if !self.unpaid_reports.unmarked_epochs.is_empty() && self.can_close_slot() {
+        if needs_marker {
             self.revoke_next_slot();
         } else if self.in_flight.is_none() {
             self.needs_state_query = true;

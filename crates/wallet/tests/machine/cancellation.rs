@@ -757,3 +757,33 @@ fn wallet_closes_a_slot_with_several_proposals_and_none_of_them_makes_the_cancel
         }
     }
 }
+
+#[test]
+fn cancellation_is_not_indeterminate_if_its_last_attempt_fails_behind_a_used_slot() {
+    for has_caller in [false, true] {
+        let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let mut machine = model.open_default(store.clone());
+        let signed = model.sign_payments(&mut machine, &[build_payment("signed", 1)]);
+        machine.enqueue(&[build_payment("a", 1)]).unwrap();
+        machine.commit_changes().unwrap();
+        let (mut machine, keys) = (model.open_default(store), ["a".parse().unwrap()]);
+        machine.prepare_cancellation(&keys).unwrap();
+        model.set_down_count(3);
+        model.run_actions(&mut machine, 3).unwrap();
+        model.set_down_count(0);
+        model.submit_transfer(signed);
+        model.is_pruned = true;
+        // A state query shows the used slot, and the submission that asks for its certificate fails.
+        model.run_actions(&mut machine, 2).unwrap();
+        assert!(!machine.is_cancellation_running(&keys));
+        if has_caller {
+            let result = machine.cancel_payments(&keys);
+            assert!(matches!(result, Err(WalletError::CancellationUnconfirmed(_))), "{result:?}");
+        }
+        let results = model.run_machine(&mut machine);
+        assert!(
+            matches!(results[..], [(_, Ok(_)), (_, Err(WalletError::Cancelled(_)))]),
+            "{results:?}"
+        );
+    }
+}

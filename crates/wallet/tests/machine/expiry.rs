@@ -363,8 +363,7 @@ fn backup_makes_no_payment_that_expired_early_before_a_reopening() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the backup has made an expired payment")]
-fn known_issue_reopening_forgets_that_a_repeat_has_added_an_expiry_time() {
+fn backup_makes_no_payment_that_got_an_expiry_time_before_a_reopening() {
     let mut model = Model::new(100);
     let (store, mut machine) = open_device(&model, 1);
     model.run_machine(&mut machine);
@@ -377,10 +376,7 @@ fn known_issue_reopening_forgets_that_a_repeat_has_added_an_expiry_time() {
     let results = model.run_machine(&mut model.open_machine(store).unwrap());
     assert!(matches!(results[..], [(_, Err(WalletError::Expired(_)))]), "{results:?}");
     model.run_machine(&mut model.open_machine(backup).unwrap());
-    assert!(
-        model.get_paid_memos().is_empty(),
-        "known issue: the backup has made an expired payment"
-    );
+    assert!(model.get_paid_memos().is_empty());
 }
 
 #[test]

@@ -246,7 +246,7 @@ fn known_issue_second_device_pays_a_key_that_has_expired_on_the_first() {
 
 #[test]
 #[should_panic(expected = "known issue: an address without a credit closes no slot")]
-fn known_issue_backup_makes_a_payment_that_was_cancelled_before_the_first_credit() {
+fn known_issue_snapshot_makes_a_payment_that_was_cancelled_before_the_first_credit() {
     let (mut model, store) = (Model::new(0), create_store(KeyOrigin::Generated));
     let mut newer = model.open_default(store.clone());
     newer.enqueue(&[build_payment("a", 1)]).unwrap();
@@ -283,20 +283,153 @@ fn backup_reports_no_payment_as_blocked_that_the_same_lookup_ends() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a listed blocked payment counts as a repeat")]
-fn known_issue_backup_that_enqueues_its_unfinished_payments_makes_a_cancelled_one() {
-    let mut model = Model::new(100);
-    let (mut newer, backup) = back_up_request(&mut model, build_request(None));
+fn backup_that_enqueues_its_unfinished_payments_makes_no_cancelled_one() {
+    for is_listed_first in [false, true] {
+        let mut model = Model::new(100);
+        let (mut newer, backup) = back_up_request(&mut model, build_request(None));
+        end_payment(&mut model, &mut newer, None);
+        assert!(is_reported_unpaid(&model.run_machine(&mut newer)));
+        let mut machine = model.open_default(backup);
+        let first_list = is_listed_first.then(|| machine.export_unfinished());
+        model.run_machine(&mut machine);
+        let list = first_list.unwrap_or_else(|| machine.export_unfinished());
+        let payments = Vec::from_iter(list.into_iter().map(|each| each.payment));
+        assert_eq!(machine.enqueue(&payments).unwrap(), [PaymentStatus::Blocked]);
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["earlier"]);
+        machine.confirm_repeats([payments[0].key.clone()]);
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["earlier", "a"]);
+    }
+}
+
+#[test]
+fn new_device_number_needs_a_closed_slot_after_another_device_has_paid_and_a_restart() {
+    let (mut model, [store, other_store]) = defaults::create_phones();
+    let (mut newer, mut other) =
+        (model.open_default(store.clone()), model.open_default(other_store));
+    defaults::restore_wallet(&mut model, &mut other);
+    newer.require_agreement();
+    pay_key(&mut model, &mut newer, "earlier").unwrap();
+    newer.enqueue(&[build_payment("a", 1)]).unwrap();
+    newer.commit_changes().unwrap();
+    let backup = store.copy_contents();
+    newer.set_device(5).unwrap();
+    model.run_actions(&mut newer, 1).unwrap();
+    newer.commit_changes().unwrap();
+    pay_key(&mut model, &mut other, "other").unwrap();
+
+    let mut newer = model.open_default(store);
+    newer.enqueue(&[build_payment("b", 1)]).unwrap();
     end_payment(&mut model, &mut newer, None);
-    assert!(is_reported_unpaid(&model.run_machine(&mut newer)));
-    let mut machine = model.open_default(backup);
+    assert!(is_reported_unpaid(&model.run_actions(&mut newer, 40).unwrap()));
+    model.run_machine(&mut model.open_default(backup));
+    assert_eq!(model.get_paid_memos(), ["earlier", "other", "b"]);
+}
+
+#[test]
+fn backup_that_restarts_while_it_completes_a_marker_makes_no_cancelled_payment() {
+    for action_count in 0..8 {
+        let mut model = Model::new(100);
+        let (mut newer, backup) = back_up_request(&mut model, build_request(None));
+        model.distributes_certificates = false;
+        model.cancel_payments(&mut newer, &["a"]).unwrap();
+        let mut machine = model.open_default(backup.clone());
+        model.run_actions(&mut machine, action_count).unwrap();
+        machine.commit_changes().unwrap();
+        model.run_machine(&mut model.open_default(backup));
+        assert_eq!(model.get_paid_memos(), ["earlier"], "action_count={action_count}");
+    }
+}
+
+/// Returns a wallet that has proven its balance and then stored "a" of `units`, and a copy with another identity.
+fn copy_stored_payment(model: &mut Model, units: u64) -> (Machine, MemoryStore) {
+    let store = create_store(KeyOrigin::Generated).copy_with_identity(vec![1]);
+    let mut machine = model.open_default(store.clone());
     model.run_machine(&mut machine);
-    let payments = Vec::from_iter(machine.list_unfinished().into_iter().map(|each| each.payment));
-    machine.enqueue(&payments).unwrap();
-    model.run_machine(&mut machine);
-    assert_eq!(
-        model.get_paid_memos(),
-        ["earlier"],
-        "known issue: a listed blocked payment counts as a repeat"
+    machine.enqueue(&[build_payment("a", units)]).unwrap();
+    machine.commit_changes().unwrap();
+    (machine, store.copy_with_identity(vec![2]))
+}
+
+#[test]
+fn copy_makes_no_payment_that_was_refused_or_cancelled_before_the_first_credit() {
+    for (balance, is_cancelled) in [(0, true), (0, false), (5, false)] {
+        let mut model = Model::new(balance);
+        let (mut original, copy) = copy_stored_payment(&mut model, 10);
+        if is_cancelled {
+            end_payment(&mut model, &mut original, None);
+        }
+        assert!(matches!(model.run_machine(&mut original)[..], [(_, Err(_))]));
+        model.credit_wallet(100);
+        // A commit before the first query does not make the payment the copy's own.
+        let mut machine = model.open_default(copy.clone());
+        machine.enqueue(&[build_payment("b", 1)]).unwrap();
+        machine.commit_changes().unwrap();
+        let mut machine = model.open_default(copy);
+        model.run_machine(&mut machine);
+        assert!(machine.is_possibly_cancelled(&"a".parse().unwrap()));
+        assert!(!model.get_paid_memos().contains(&"a"), "{balance}, {is_cancelled}");
+        machine.enqueue(&[build_payment("a", 10)]).unwrap();
+        model.run_machine(&mut machine);
+        assert!(model.get_paid_memos().contains(&"a"));
+    }
+}
+
+#[test]
+fn copy_makes_no_payment_that_was_refused_after_a_transfer_of_another_device() {
+    let mut model = Model::new(100);
+    let mut other = open_device(&mut model, create_store(KeyOrigin::Generated), 1);
+    let (mut original, copy) = copy_stored_payment(&mut model, 60);
+    other.enqueue(&[build_payment("other", 60)]).unwrap();
+    model.run_machine(&mut other);
+    let results = model.run_machine(&mut original);
+    assert!(
+        matches!(results[..], [(_, Err(WalletError::InsufficientFunds { .. }))]),
+        "{results:?}"
     );
+    model.credit_wallet(100);
+    model.run_machine(&mut model.open_default(copy));
+    assert_eq!(model.get_paid_memos(), ["other"]);
+}
+
+#[test]
+fn moved_store_makes_the_payments_that_its_balance_covered_and_its_own() {
+    let mut model = Model::new(100);
+    let (_, copy) = copy_stored_payment(&mut model, 10);
+    model.credit_wallet(100);
+    let mut machine = model.open_default(copy.clone());
+    machine.request_state_query();
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["a"]);
+
+    let mut model = Model::new(100);
+    let store = create_store(KeyOrigin::Generated).copy_with_identity(vec![1]);
+    open_device(&mut model, store.clone(), 1);
+    model.credit_wallet(100);
+    let copy = store.copy_with_identity(vec![2]);
+    let mut machine = model.open_default(copy.clone());
+    machine.enqueue(&[build_payment("own", 150)]).unwrap();
+    machine.commit_changes().unwrap();
+    model.run_machine(&mut model.open_default(copy));
+    assert_eq!(model.get_paid_memos(), ["own"]);
+}
+
+#[test]
+fn store_with_a_new_number_makes_no_payment_that_its_copy_has_cancelled() {
+    let (mut model, store) = (Model::new(100).with_agreement(), create_store(KeyOrigin::Generated));
+    let mut original = model.open_machine(store.clone()).unwrap();
+    pay_key(&mut model, &mut original, "earlier").unwrap();
+    original.enqueue(&[build_payment("a", 1)]).unwrap();
+    original.commit_changes().unwrap();
+    let mut copy = model.open_machine(store.copy_contents()).unwrap();
+    original.set_device(5).unwrap();
+    model.run_actions(&mut original, 1).unwrap();
+    original.commit_changes().unwrap();
+
+    copy.enqueue(&[build_payment("b", 1)]).unwrap();
+    end_payment(&mut model, &mut copy, None);
+    assert!(is_reported_unpaid(&model.run_machine(&mut copy)));
+    model.run_machine(&mut model.open_default(store));
+    assert_eq!(model.get_paid_memos(), ["earlier", "b"]);
 }

@@ -354,8 +354,7 @@ impl WalletNode {
         position: usize,
         result: Result<Receipt, WalletError>,
     ) -> Checked {
-        let Order { payment, is_finished, is_dropped, cancel_time, expires_at, .. } =
-            &mut self.orders[position];
+        let Order { payment, is_finished, is_dropped, expires_at, .. } = &mut self.orders[position];
         let counter = match &result {
             // The lost store may have made it. The checker finds a second payment, or one of a dropped order.
             Err(
@@ -413,13 +412,6 @@ impl WalletNode {
             Err(WalletError::Cancelled(_)) => {
                 *is_dropped = true;
                 Counter::CancelledPayments
-            }
-            // The check for a newer copy of a cancellation gives up while another device is ahead.
-            Err(WalletError::Indeterminate(_))
-                if cancel_time.is_some() && self.device.is_some() =>
-            {
-                *is_dropped = true;
-                Counter::WalletRefusals
             }
             // Another store has cancelled a slot before the opening, so the application repeats the payment.
             Err(WalletError::Blocked(key))

@@ -101,6 +101,10 @@ pub(super) enum StoreKey<'a> {
     RequestedDevice,
     /// The [`Store::get_identity`] for which [`Self::OwnTransferCount`] holds. Absent means the empty one.
     Identity,
+    /// The [`BackupDifferences`](super::BackupDifferences).
+    BackupDifferences,
+    /// The [`Store::get_identity`] of the store that has accepted the unfinished payments, unless that is empty.
+    QueueIdentity,
 }
 
 #[derive(Default)]

@@ -4,6 +4,7 @@
 //! payments that arrived meanwhile and the next signed transfer. Opening reads only the unfinished
 //! and the failed payments, whatever the length of the history.
 
+mod backups;
 mod detached;
 mod expiries;
 mod failures;
@@ -22,6 +23,7 @@ use std::{
     sync::Arc,
 };
 
+use backups::BackupDifferences;
 use borsh::{BorshDeserialize, BorshSerialize};
 use detached::DetachedPayments;
 use expiries::{EXPIRED_NUMBER, StoredRevocation};
@@ -155,6 +157,10 @@ pub(crate) struct State<S> {
     /// The last restore heard only a quorum, and the user has not confirmed that.
     pub is_restore_unconfirmed: bool,
     committed_restrictions: Restrictions,
+    pub backups: BackupDifferences,
+    committed_backups: BackupDifferences,
+    /// The identity to store as [`StoreKey::QueueIdentity`], and whether the store has another.
+    new_queue_identity: Option<(Vec<u8>, bool)>,
     unreported: Vec<IdempotencyKey>,
     failures: Failures,
     /// The unfinished payments. If `pending` exists, its outputs are the first of them.
@@ -218,6 +224,9 @@ impl<S: Store> State<S> {
             is_restore_unconfirmed: restrictions.is_restore_unconfirmed,
             committed_restrictions: restrictions,
             unreported: staged.read(&store, StoreKey::Unreported)?.unwrap_or_default(),
+            backups: BackupDifferences::default(),
+            committed_backups: BackupDifferences::default(),
+            new_queue_identity: None,
             failures: Failures::default(),
             queue: PaymentQueue::default(),
             detached: DetachedPayments::default(),
@@ -254,6 +263,7 @@ impl<S: Store> State<S> {
         }
         state.load_queue()?;
         state.load_detached()?;
+        state.load_backups()?;
         state.load_failures()?;
         state.finish_payment_taken_for_fee()?;
         state.load_signed_states()?;
@@ -297,6 +307,7 @@ impl<S: Store> State<S> {
         if std::mem::replace(&mut self.committed_restrictions, restrictions) != restrictions {
             self.staged.write(StoreKey::Restrictions, &restrictions);
         }
+        self.stage_backups();
         if self.staged.0.is_empty() {
             return Ok(());
         }
@@ -479,6 +490,7 @@ impl<S: Store> State<S> {
         self.set_proposal(None);
         if self.revocation.take().is_some() {
             self.staged.remove(StoreKey::Revocation);
+            self.backups.is_decision_own = false;
         }
         self.last_certificate = None;
         (self.header.next_sequence, self.header.is_last_undelivered) = (sequence, false);
