@@ -22,4 +22,4 @@ funds. So the deadline ends the wait with `insufficient_funds`.
 ## Cost
 
 A true refusal takes 1 s and five more state queries. Payments leave in order, so those behind it wait too: for up to 2 s if unfunded ones keep arriving.
-A credit that needs more than 1 s to reach the validators is still refused.
+A credit that needs more than 1 s was still refused, until refusals [needed a proof](bugs/final-credit-gives-insufficient-funds.md).

@@ -29,7 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ClientConfig, ExpiryOutcome, Failure, Operation, Outcome, PendingReason, Pipeline, Refusal,
-    Reply, SlotReport,
+    Reply, SlotReport, pipeline::SendOptions,
 };
 
 /// The pause between reads while validators have yet to apply the previous transfer.
@@ -117,7 +117,8 @@ impl Client {
         get_outcome(self.execute(Operation::Submit { transfer, notify_spendable: false }).await)
     }
 
-    /// Like [`Self::submit`], but the client stops sending `transfer` if the future is dropped before it ends.
+    /// Like [`Self::submit`], but the client stops sending `transfer` if the future is dropped before it ends. It also
+    /// returns a gateway's [`PendingReason::SequenceGap`] at once, so that a wallet can upload its last certificate.
     pub async fn submit_abortable(&self, transfer: SignedTransfer) -> Outcome {
         self.submit_until(transfer, None).await
     }
@@ -130,7 +131,8 @@ impl Client {
         expires_at: Option<Duration>,
     ) -> Outcome {
         let operation = Operation::Submit { transfer, notify_spendable: false };
-        let (tag, reply) = self.start_operation(operation, expires_at);
+        let (tag, reply) =
+            self.start_operation(operation, SendOptions { expires_at, is_wallet: true });
         let _guard = AbortGuard { client: &self.0, tag };
         get_outcome(reply.await)
     }
@@ -311,19 +313,19 @@ impl Client {
     }
 
     async fn execute(&self, operation: Operation) -> Reply {
-        self.start_operation(operation, None).1.await
+        self.start_operation(operation, SendOptions::default()).1.await
     }
 
     /// Returns the operation's tag, and its reply.
     fn start_operation(
         &self,
         operation: Operation,
-        expires_at: Option<Duration>,
+        options: SendOptions,
     ) -> (u64, impl Future<Output = Reply>) {
         let tag = self.0.next_tag.fetch_add(1, Ordering::Relaxed);
         let (sender, reply) = oneshot::channel();
         self.0.callers.lock().insert(tag, sender);
-        self.0.pipeline.send_until(vec![(tag, operation)], expires_at);
+        self.0.pipeline.send_with_options(vec![(tag, operation)], options);
         (tag, async { reply.await.unwrap_or(Reply::Failed(Failure::Unreachable)) })
     }
 }

@@ -26,8 +26,15 @@ const MAX_QUEUED_SENDS: usize = 1 << 16;
 /// Operations without a reply: twice the largest window of a gateway, and about 80 MB.
 const MAX_OPEN_OPERATIONS: usize = 1 << 18;
 
-/// Operations, and the Unix time at which they are aborted.
-type QueuedSend = (Vec<TaggedOperation>, Option<Duration>);
+type QueuedSend = (Vec<TaggedOperation>, SendOptions);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SendOptions {
+    /// The Unix time at which the operations are aborted.
+    pub expires_at: Option<Duration>,
+    /// Whether the caller can close a sequence gap.
+    pub is_wallet: bool,
+}
 
 /// Sends operations to a background task. The task ends when the completion receiver is dropped, or
 /// when all clones are dropped and no operation is open.
@@ -89,16 +96,11 @@ impl Pipeline {
     /// Queues `operations` without blocking, from any thread. Beyond the pipeline's bounds they
     /// complete as overloaded.
     pub fn send(&self, operations: Vec<TaggedOperation>) {
-        self.send_until(operations, None);
+        self.send_with_options(operations, SendOptions::default());
     }
 
-    /// Like [`Self::send`], and aborts the operations at the Unix time `expires_at`.
-    pub(crate) fn send_until(
-        &self,
-        operations: Vec<TaggedOperation>,
-        expires_at: Option<Duration>,
-    ) {
-        if let Err(error) = self.operations.try_send((operations, expires_at)) {
+    pub(crate) fn send_with_options(&self, operations: Vec<TaggedOperation>, options: SendOptions) {
+        if let Err(error) = self.operations.try_send((operations, options)) {
             self.completions.send(shed_operations(error.into_inner().0)).ok();
         }
     }
@@ -138,8 +140,8 @@ async fn run(
             // An aborted operation may still be queued.
             sends.extend(iter::from_fn(|| input.try_recv().ok()));
         }
-        for (operations, expires_at) in &sends {
-            expires_at.iter().for_each(|time| {
+        for (operations, options) in &sends {
+            options.expires_at.iter().for_each(|time| {
                 abort_times.insert_tags(operations.iter().map(|(tag, _)| *tag), *time)
             });
         }
@@ -152,10 +154,13 @@ async fn run(
             backend.abort_operations(&std::mem::take(&mut aborted_tags));
         }
         let mut shed = Vec::new();
-        for (mut operations, _) in sends.drain(..) {
+        for (mut operations, options) in sends.drain(..) {
             let capacity = MAX_OPEN_OPERATIONS.saturating_sub(backend.get_open_count());
             shed.extend(shed_operations(operations.split_off(capacity.min(operations.len()))));
-            backend.submit_operations(operations);
+            match options.is_wallet {
+                true => backend.submit_wallet_operations(operations),
+                false => backend.submit_operations(operations),
+            }
         }
         let mut completions = backend.poll();
         status.is_connected.store(backend.is_connected(), Relaxed);

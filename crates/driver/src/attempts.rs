@@ -59,6 +59,11 @@ impl<T> Attempt<T> {
         !self.submitters.is_empty()
     }
 
+    /// Returns the deadline of the submitter that has waited longest.
+    pub fn get_first_deadline(&self) -> Option<Duration> {
+        self.submitters.first().map(|submitter| submitter.deadline)
+    }
+
     /// Returns the transfer for its next batch, if it waits for one.
     pub fn start_retry(&mut self) -> Option<Box<Candidate>> {
         self.is_retrying |= self.waiting.is_some();

@@ -13,6 +13,9 @@ pub struct DriverConfig {
     pub batch_delay: Duration,
     /// The time after which an operation is answered with `pending` or a failure.
     pub timeout: Duration,
+    /// The same for a transfer whose retry meets a sequence gap. Its sender may have the only certificate of the
+    /// predecessor. A driver whose caller resubmits nothing sets it to [`Duration::MAX`].
+    pub sequence_gap_timeout: Duration,
     /// The time that one output can take to reach all validators, by which it extends the lifetime
     /// of its batch or proposal. It is zero on a server's link.
     pub output_upload_time: Duration,
@@ -43,6 +46,8 @@ impl Default for DriverConfig {
             batch_delay: Duration::from_millis(5),
             // A client can try a second gateway within the 5 s in which every payment must finish.
             timeout: Duration::from_secs(2),
+            // Another gateway's delivery waits for its next batch, which is at most 40 ms away.
+            sequence_gap_timeout: Duration::from_millis(100),
             output_upload_time: Duration::ZERO,
             cached_outputs: 16_384,
             coordinate_hints: CoordinateHints::Never,

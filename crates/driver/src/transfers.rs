@@ -40,6 +40,8 @@ pub struct Transfers<T> {
     retries: BTreeMap<Duration, Vec<TransferId>>,
     retry_budget: Budget,
     output_upload_time: Duration,
+    /// How long before its deadline a submitter learns of a sequence gap.
+    gap_lead_time: Duration,
     pub voting: Voting,
     pub lookups: Lookups,
     pub deliveries: Deliveries<T>,
@@ -54,6 +56,7 @@ impl<T: Clone> Transfers<T> {
             retries: BTreeMap::new(),
             retry_budget: RETRY_BUDGET,
             output_upload_time: config.output_upload_time,
+            gap_lead_time: config.timeout.saturating_sub(config.sequence_gap_timeout),
             voting: Voting::new(network.clone(), config),
             lookups: Lookups::new(network.clone(), config),
             deliveries: Deliveries::new(config.timeout),
@@ -311,7 +314,11 @@ impl<T: Clone> Transfers<T> {
     ) {
         let (id, now) = (candidate.id, context.get_time());
         let Some(attempt) = self.attempts.get_attempt_mut(&id) else { return };
+        let is_gap_lasting = reason == PendingReason::SequenceGap
+            && attempt.retry_count > 0
+            && attempt.get_first_deadline().is_some_and(|time| time <= now + self.gap_lead_time);
         if !attempt.has_submitters()
+            || is_gap_lasting
             || candidate.charge.class == TransferClass::Restricted
             || !self
                 .retry_budget

@@ -22,7 +22,7 @@ use crate::{
         change_log::{ChangeLog, Changes},
         checkpoints::CheckpointTable,
         incarnations::IncarnationTable,
-        locks::LockReader,
+        locks::{LateCredits, LockReader},
     },
     precheck::PrecheckResult,
     prepared::PreparedTransfers,
@@ -169,6 +169,11 @@ impl Ledger {
     /// Moves a bounded number of old locks to the lock archive, and returns whether more are due.
     pub fn archive_old_locks(&mut self, now: Duration) -> bool {
         self.local.locks.archive_old_locks(&mut self.accounts, &mut self.local.log, now)
+    }
+
+    /// Returns what the locks pay whose certificate is late.
+    pub fn list_late_credits(&mut self, now: Duration) -> Arc<LateCredits> {
+        self.local.locks.list_late_credits(now)
     }
 
     /// Moves the entries of `account` to the end of the lock archive, if they are still `transfers`.

@@ -62,7 +62,7 @@ pub use crate::{
         checkpoints::{CheckpointTable, CoveredPrefix, Installation},
         incarnations::IncarnationTable,
         locks::{
-            ArchivedTransfer, ListedExpiry, LockIdentity, LockReader, LockedId,
+            ArchivedTransfer, LateCredits, ListedExpiry, LockIdentity, LockReader, LockedId,
             MAX_RECENT_LOCK_AGE, RecentLock, SlotEntries, SlotLocation, StoredEntries,
             TransferLocation,
         },

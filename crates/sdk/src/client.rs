@@ -145,13 +145,13 @@ impl Client {
         result.map(|(_, value)| value)
     }
 
-    /// [`Self::try_gateways`] for an `operation` that returns the certificate of `transfer`, and so shows
+    /// [`Self::try_gateways`] for an `operation` that submits `transfer`, and so shows
     /// which gateways are slow.
-    pub async fn try_submission<'a, F: Future<Output = Result<Certificate, RequestError>>>(
+    pub async fn try_submission<'a, T, F: Future<Output = Result<T, RequestError>>>(
         &'a self,
         transfer: &Transfer,
         operation: impl Fn(Server<'a>) -> F,
-    ) -> Result<Certificate, RequestError> {
+    ) -> Result<T, RequestError> {
         let address = transfer.get_slot().sender;
         // A payroll's latency depends on its size.
         if transfer.count_outputs() > 1 {
@@ -160,11 +160,11 @@ impl Client {
         let (send_time, mut indexes) = (self.host.get_time(), self.list_gateways(address));
         let first_index = self.select_first_gateway(address, &indexes);
         indexes.sort_by_key(|index| *index != first_index);
-        let (index, certificate) = self.try_in_order(indexes, operation).await?;
+        let (index, result) = self.try_in_order(indexes, operation).await?;
         if index == first_index {
             self.latencies.lock().record_result(self.host.get_time(), index, send_time);
         }
-        Ok(certificate)
+        Ok(result)
     }
 
     /// Returns the first of `indexes`, unless the payment is a trial of another gateway.

@@ -57,11 +57,12 @@ impl Generator<'_> {
 
     fn generate_preflight(&mut self) -> Preflight {
         let slot = self.generate_slot();
-        let predicate = match self.choose_index(5) {
+        let predicate = match self.choose_index(6) {
             0 => return Preflight::for_recipients([0; 16], vec![slot.sender]),
             1 => Predicate::MinSequence(slot.sequence),
             2 => Predicate::State(self.generate_state()),
             3 => Predicate::Report(slot.sequence),
+            4 => Predicate::MaxBalance(Amount(self.generate_integer())),
             _ => Predicate::Unlocked {
                 sequence: slot.sequence,
                 balance: Amount(self.generate_integer()),

@@ -407,3 +407,22 @@ def test_gateway_cannot_state_a_failure_of_the_signer(open_wallet, payment, prox
         wait_until(lambda: future.done() or len(refused_paths) >= 3)
         proxy.intercept = forward_request
         assert future.result(TIMEOUT_S).certificate.transfer.sequence == 0
+
+
+def test_sequence_gap_is_followed_by_a_delivery_and_no_state_query(open_wallet, proxy, payment):
+    paths = []
+
+    def intercept(path, forward):
+        paths.append(path)
+        if path == "/v1/transfers" and paths.count(path) == 2:
+            proxy.status = 503
+            return {"code": "sequence_gap", "detail": "an earlier sequence is missing"}
+        proxy.status = None
+        return forward()
+
+    proxy.intercept = intercept
+    wallet = open_wallet(urls=[proxy.url])
+    wallet.pay(payment, TIMEOUT_S)
+    wallet.pay(replace(payment, key="next", amount=1), TIMEOUT_S)
+    assert paths.count("/v1/transfers") == 3
+    assert set(paths) == {"/v1/transfers", "/v1/preflights"}

@@ -14,9 +14,15 @@ use axum::{
     response::IntoResponse,
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
+use quorumpay_client::{Client, ClientConfig, Route};
 use quorumpay_harness::cluster::Ports;
 use quorumpay_http::{HttpConfig, HttpListener, TlsConfig};
-use quorumpay_protocol::Network;
+use quorumpay_protocol::{Address, Network};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    sync::watch,
+};
 
 use crate::shell::{Shell, expect_exit_code};
 
@@ -146,4 +152,56 @@ async fn wallet_cancels_a_payment_at_the_url_of_its_environment() {
     run_command(&format!("{payment} --expires-in 1 --timeout 1"), "wrong-secret", 6);
     run_command("cancel order", "wrong-secret", 7);
     assert_eq!(run_command("cancel order", PASSWORD, 16)["error"]["kind"], "expired");
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Firewall {
+    Open,
+    Closing,
+    Dropping,
+}
+
+/// Forwards connections to `target` while the returned state is [`Firewall::Open`].
+async fn start_firewall(target: String) -> (SocketAddr, watch::Sender<Firewall>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, (sender, state)) =
+        (listener.local_addr().unwrap(), watch::channel(Firewall::Open));
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let (mut state, mut server) =
+                (state.clone(), TcpStream::connect(&target).await.unwrap());
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = state.wait_for(|state| *state != Firewall::Open) => {}
+                    _ = copy_bidirectional(&mut client, &mut server) => {}
+                }
+                state.wait_for(|state| *state != Firewall::Dropping).await.ok();
+            });
+        }
+    });
+    (address, sender)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connected_client_uses_the_http_api_while_the_binary_port_is_blocked() {
+    let shell = Shell::start_devnet();
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let mut file = network.get_file().clone();
+    file.gateways.truncate(1);
+    let (address, firewall) = start_firewall(file.gateways[0].endpoint.clone()).await;
+    file.gateways[0].endpoint = address.to_string();
+    let client =
+        Client::connect(Network::new(file).unwrap().into(), ClientConfig::new(Route::Gateways));
+    for state in
+        [Firewall::Open, Firewall::Closing, Firewall::Open, Firewall::Dropping, Firewall::Open]
+    {
+        firewall.send_replace(state);
+        let read_on_expected_route = async {
+            while client.read_account(Address([1; 32]), 0).await.is_err()
+                || client.is_using_http() == (state == Firewall::Open)
+            {}
+        };
+        tokio::time::timeout(Duration::from_secs(60), read_on_expected_route).await.unwrap();
+    }
 }

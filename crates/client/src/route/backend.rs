@@ -7,6 +7,11 @@ use crate::{Completion, stream::TaggedOperation};
 pub trait Backend: Send + 'static {
     fn submit_operations(&mut self, operations: Vec<TaggedOperation>);
 
+    /// Like [`Self::submit_operations`], for a caller that can close a sequence gap.
+    fn submit_wallet_operations(&mut self, operations: Vec<TaggedOperation>) {
+        self.submit_operations(operations);
+    }
+
     /// Stops sending the open operations with `tags`, and closes the connections that may still hold one.
     fn abort_operations(&mut self, tags: &HashSet<u64>);
 

@@ -45,6 +45,7 @@ impl DirectBackend {
     pub fn new(network: Arc<Network>, config: &ClientConfig) -> Self {
         let driver_config = DriverConfig {
             timeout: config.timeout,
+            sequence_gap_timeout: Duration::MAX,
             output_upload_time: get_output_upload_time(&network),
             ..DriverConfig::default()
         };

@@ -5,7 +5,6 @@ use std::{
     future::poll_fn,
     sync::Arc,
     task::{Context, Poll, Waker},
-    time::Duration,
 };
 
 use quorumpay_protocol::{Network, SigningKey};
@@ -20,8 +19,6 @@ use crate::{
 
 /// Events of one gateway between two polls, so that a flood cannot delay the others.
 const MAX_EVENTS_PER_POLL: usize = 64;
-/// How often a link's first attempt is checked, because its failure causes no event.
-const CONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct GatewayBackend {
     network: Arc<Network>,
@@ -74,6 +71,10 @@ impl Backend for GatewayBackend {
         self.router.submit_operations(self.clock.now(), operations);
     }
 
+    fn submit_wallet_operations(&mut self, operations: Vec<TaggedOperation>) {
+        self.router.submit_wallet_operations(self.clock.now(), operations);
+    }
+
     fn abort_operations(&mut self, tags: &HashSet<u64>) {
         let unacknowledged = self.router.abort_operations(|tag| tags.contains(&tag));
         for (index, link) in self.links.iter_mut().enumerate() {
@@ -82,8 +83,9 @@ impl Backend for GatewayBackend {
     }
 
     async fn wait_for_input(&mut self) {
-        let is_connecting = self.links.iter().flatten().any(GatewayLink::is_first_attempt);
-        let check_time = is_connecting.then(|| self.clock.now() + CONNECT_CHECK_INTERVAL);
+        let check_delay =
+            self.links.iter().flatten().filter_map(GatewayLink::get_check_delay).min();
+        let check_time = check_delay.map(|delay| self.clock.now() + delay);
         let timeout = self.router.get_next_timeout().into_iter().chain(check_time).min();
         let receive_event = poll_fn(|context| {
             for (index, link) in self.links.iter_mut().enumerate() {
@@ -106,7 +108,6 @@ impl Backend for GatewayBackend {
         let now = self.clock.now();
         for (index, link) in self.links.iter_mut().enumerate() {
             let Some(link) = link else { continue };
-            link.check_first_attempt();
             // The next `wait_for_input` registers the task's waker.
             let mut context = Context::from_waker(Waker::noop());
             let events = std::iter::from_fn(|| match link.poll_event(&mut context) {
@@ -122,6 +123,9 @@ impl Backend for GatewayBackend {
         }
         let output = self.router.poll(now);
         output.actions.into_iter().for_each(|action| self.execute_action(action));
+        for (index, link) in self.links.iter_mut().enumerate() {
+            link.iter_mut().for_each(|link| link.select_route(self.router.is_silent(index)));
+        }
         output.completions
     }
 

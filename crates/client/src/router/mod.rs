@@ -9,6 +9,7 @@
 //! | sends a false reply | all move, until a backoff has ended and a read succeeds |
 //! | completes none of a class, while others do | those of that class move, likewise |
 //! | answers `pending`, or nothing in 3 s | that one is resubmitted, or moves |
+//! | reports a sequence gap | that one's predecessor is uploaded, or a wallet gets the reply |
 //! | answers `overloaded` | that one is resent in a window, or uses another's spare capacity |
 //! | returns certificates much later than another | open ones stay, and new ones go elsewhere |
 
@@ -33,7 +34,7 @@ use self::{
     connection::Connection,
     flow::{CLASS_COUNT, TRANSFER_CLASS},
     gateway_set::{Gateway, GatewaySet, Health, Link},
-    operation::{OpenOperation, State},
+    operation::{OpenOperation, State, Submitter},
     redelivery::Redelivery,
     timers::TimerQueue,
 };
@@ -120,7 +121,15 @@ impl GatewayRouter {
 
     pub fn submit_operations(&mut self, now: Duration, operations: Vec<TaggedOperation>) {
         for (caller_tag, operation) in operations {
-            self.start_operation(now, caller_tag, operation, false);
+            self.start_operation(now, caller_tag, operation, Submitter::Application);
+        }
+    }
+
+    /// Like [`Self::submit_operations`], for a caller that has the certificates before its transfers. A sequence
+    /// gap that the router cannot close ends such a submission at once.
+    pub fn submit_wallet_operations(&mut self, now: Duration, operations: Vec<TaggedOperation>) {
+        for (caller_tag, operation) in operations {
+            self.start_operation(now, caller_tag, operation, Submitter::Wallet);
         }
     }
 
@@ -129,12 +138,12 @@ impl GatewayRouter {
         now: Duration,
         caller_tag: u64,
         operation: Operation,
-        is_internal: bool,
+        submitter: Submitter,
     ) {
         let mask = self.config.sent_tag_mask;
         let tag = caller_tag & mask | self.next_tag & !mask;
         let mut open = OpenOperation::new(tag, caller_tag, operation, now + self.config.timeout);
-        open.is_internal = is_internal;
+        open.submitter = submitter;
         if self.set.gateways.is_empty()
             || (has_direct_fallback(&open.operation) && self.have_all_failed())
         {
@@ -148,7 +157,6 @@ impl GatewayRouter {
             }
             _ => self.last_address = Some(open.address),
         }
-        self.redelivery.schedule_check(now, tag, &open.operation);
         open.route_first_attempt(now, &mut self.set);
         open.arm_timer(&mut self.timers);
         self.operations.insert(open.tag, Box::new(open));
@@ -207,7 +215,6 @@ impl GatewayRouter {
         let mut timer = Timer::new(now);
         self.handle_timers(now);
         loop {
-            self.upload_predecessors(&mut timer);
             self.resend_backlogs(&mut timer);
             self.set.poll_health(&mut timer);
             if !std::mem::take(&mut self.set.has_health_changed) {
@@ -237,6 +244,11 @@ impl GatewayRouter {
     /// Returns whether any gateway is connected.
     pub fn is_connected(&self) -> bool {
         self.set.gateways.iter().any(Gateway::is_connected)
+    }
+
+    /// Returns whether the gateway at `index` is connected, and has left a probe unanswered.
+    pub fn is_silent(&self, index: usize) -> bool {
+        matches!(&self.set.gateways[index].link, Link::Connected(each) if each.is_silent())
     }
 
     fn have_all_failed(&self) -> bool {
@@ -273,26 +285,25 @@ impl GatewayRouter {
         let mut operations =
             Vec::from_iter(self.operations.iter_mut().map(|(tag, open)| (*tag, open)));
         operations.sort_unstable_by_key(|(tag, _)| *tag);
-        for (tag, open) in operations {
-            self.redelivery.schedule_check(now, tag, &open.operation);
+        for (_, open) in operations {
             if open.handle_health_change(now, &mut self.set) {
                 open.arm_timer(&mut self.timers);
             }
         }
     }
 
-    fn upload_predecessors(&mut self, timer: &mut Timer) {
-        while let Some(tag) = self.redelivery.poll_check(timer) {
-            if let Some(open) = self.operations.get(&tag).filter(|open| !open.is_final)
-                && let Operation::Submit { transfer, .. } = &open.operation
-                && let Some(certificate) =
-                    self.redelivery.take_predecessor(timer.now, transfer.transfer.get_slot())
-            {
-                // With the submission's tag, an abort drops both.
-                let upload = Operation::SubmitCertificate(certificate.into());
-                self.start_operation(timer.now, open.caller_tag, upload, true);
-            }
-        }
+    /// Returns whether the router had a certificate from before the transfer with `tag`.
+    fn upload_predecessor(&mut self, now: Duration, tag: u64) -> bool {
+        let Some(open) = self.operations.get(&tag) else { return false };
+        let Operation::Submit { transfer, .. } = &open.operation else { return false };
+        let Some(certificate) = self.redelivery.take_predecessor(transfer.transfer.get_slot())
+        else {
+            return false;
+        };
+        // With the submission's tag, an abort drops both.
+        let upload = Operation::SubmitCertificate(certificate.into());
+        self.start_operation(now, open.caller_tag, upload, Submitter::Router);
+        true
     }
 
     fn handle_timers(&mut self, now: Duration) {
@@ -338,7 +349,7 @@ impl GatewayRouter {
     fn complete_operation(&mut self, tag: u64, reply: Reply) {
         if let Some(mut open) = self.operations.remove(&tag) {
             open.detach_from_flow(&mut self.set);
-            if !open.is_internal {
+            if open.submitter != Submitter::Router {
                 self.completions.push(Completion { tag: open.caller_tag, reply });
             }
         }

@@ -62,6 +62,15 @@ pub struct Attempt {
     transit_check_time: Duration,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Submitter {
+    Application,
+    /// It closes a sequence gap itself.
+    Wallet,
+    /// No caller gets the reply.
+    Router,
+}
+
 pub struct OpenOperation {
     /// The tag on the wire, which is never reused.
     pub tag: u64,
@@ -73,8 +82,7 @@ pub struct OpenOperation {
     pub state: State,
     /// Whether the caller has the certificate, and waits only until the transfer is spendable.
     pub is_final: bool,
-    /// Whether the router has started it, so that the caller gets no reply.
-    pub is_internal: bool,
+    pub submitter: Submitter,
     pub last_reply: Option<Box<Reply>>,
     deadline: Duration,
     /// The due time of its only valid entry in the [`TimerQueue`].
@@ -108,7 +116,7 @@ impl OpenOperation {
             gateway: 0,
             state: State::Detached,
             is_final: false,
-            is_internal: false,
+            submitter: Submitter::Application,
             last_reply: None,
             deadline,
             timer_time: Duration::ZERO,

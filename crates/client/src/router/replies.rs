@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{Certificate, Transfer, preflight::PreflightProof};
 
-use super::{GatewayRouter, gateway_set::QUORUM_CHECK_TAG};
+use super::{GatewayRouter, gateway_set::QUORUM_CHECK_TAG, operation::Submitter};
 use crate::{
     CertifiedTransfer, Completion, Failure, Operation, Outcome, PendingReason, Reply,
     stream::{FinalTransfers, GatewayMessage, PROBE_FRAME, decode_frame},
@@ -139,6 +139,8 @@ impl GatewayRouter {
         if is_awaited {
             open.record_reply(now, &mut self.set);
         }
+        let is_gap = matches!(reply, Reply::Outcome(Outcome::Pending(PendingReason::SequenceGap)));
+        let is_wallet = open.submitter == Submitter::Wallet;
         match classify_reply(&open.operation, &reply, || {
             self.verifier.has_invalid_proof(now, &open.operation)
         }) {
@@ -154,7 +156,7 @@ impl GatewayRouter {
             }
             ReplyKind::Shed => {
                 if let Some(observer) = &self.config.overload_observer
-                    && !open.is_internal
+                    && open.submitter != Submitter::Router
                 {
                     observer.send(open.caller_tag).ok();
                 }
@@ -170,12 +172,19 @@ impl GatewayRouter {
             ReplyKind::Pending
                 if !self.config.resend_pending && matches!(reply, Reply::Outcome(_)) =>
             {
+                if is_gap {
+                    self.upload_predecessor(now, tag);
+                }
                 return self.complete_operation(tag, reply);
             }
             ReplyKind::Pending => open.handle_pending(now, &mut self.set, &mut self.rng),
         }
         open.last_reply = Some(Box::new(reply));
         open.arm_timer(&mut self.timers);
+        if is_gap && !self.upload_predecessor(now, tag) && is_wallet {
+            let outcome = Outcome::Pending(PendingReason::SequenceGap);
+            self.complete_operation(tag, Reply::Outcome(outcome));
+        }
     }
 
     /// Handles a reply to `tags` that no honest gateway sends.

@@ -104,6 +104,8 @@ pub struct Model {
     pub bytes_per_milli: u64,
     pub capacity: usize,
     pub is_certifying: bool,
+    /// Whether the validators lack each certificate until it is uploaded.
+    pub lacks_certificates: bool,
     pub slot_report: SlotReport,
     pub signed_reads: Vec<Signed<ReadReply>>,
     /// By tag.
@@ -153,6 +155,7 @@ impl Model {
             bytes_per_milli: u64::MAX,
             capacity: CAPACITY,
             is_certifying: false,
+            lacks_certificates: false,
             test: TestNetwork::new(4, &[1]),
             signed_reads: Vec::new(),
             slot_report: SlotReport::default(),
@@ -185,6 +188,15 @@ impl Model {
         self.result_times.push(None);
         self.router
             .submit_operations(Duration::from_millis(self.now), vec![(tag as u64, operation)]);
+        self.has_input = true;
+        tag
+    }
+
+    pub fn submit_wallet_operation(&mut self, operation: Operation) -> usize {
+        let (tag, now) = (self.submit_times.len(), Duration::from_millis(self.now));
+        self.submit_times.push(self.now);
+        self.result_times.push(None);
+        self.router.submit_wallet_operations(now, vec![(tag as u64, operation)]);
         self.has_input = true;
         tag
     }
@@ -344,6 +356,13 @@ impl Model {
         let (result, is_shed) = match operation {
             Operation::Submit { transfer, .. } => {
                 gateway.payment_count += 1;
+                let slot = *transfer.transfer.get_slot();
+                let is_predecessor =
+                    |each: &Slot| Slot { sequence: each.sequence + 1, ..*each } == slot;
+                if self.lacks_certificates && !self.uploaded_slots.iter().any(is_predecessor) {
+                    let outcome = Outcome::Pending(PendingReason::SequenceGap);
+                    return gateway.replies.push((tag, Reply::Outcome(outcome)));
+                }
                 if self.is_certifying && gateway.fault != Some(Fault::RefusesPayments) {
                     gateway.transfers.insert(tag, transfer.clone());
                 }

@@ -35,24 +35,39 @@ fn list_uploads_after_stall(model: &mut Model, millis: u64) -> Vec<u64> {
 }
 
 #[test]
-fn late_transfer_gets_its_predecessor_uploaded_once_after_a_disconnection() {
+fn gap_gets_its_predecessor_uploaded_once_after_a_disconnection() {
     for submission_delay_millis in [0, 2000] {
         let mut model = certify_predecessor();
         kill_home_gateway(&mut model);
         model.run_load(0, submission_delay_millis);
+        model.lacks_certificates = true;
         submit_payment(&mut model, 1);
         assert_eq!(list_uploads_after_stall(&mut model, 150), [0]);
+        model.lacks_certificates = false;
         submit_payment(&mut model, 2);
         assert_eq!(list_uploads_after_stall(&mut model, 1000), [0]);
     }
 }
 
 #[test]
-fn late_transfer_gets_its_predecessor_uploaded_after_a_silence() {
+fn gap_gets_its_predecessor_uploaded_after_a_silence() {
     let mut model = certify_predecessor();
-    model.gateways[0].fault = Some(Fault::Paused);
+    (model.gateways[0].fault, model.lacks_certificates) = (Some(Fault::Paused), true);
     submit_payment(&mut model, 1);
     assert_eq!(list_uploads_after_stall(&mut model, 800), [0]);
+}
+
+#[test]
+fn gap_without_a_kept_certificate_ends_only_the_submission_of_a_wallet() {
+    let mut model = certify_predecessor();
+    model.lacks_certificates = true;
+    let transfer = TestNetwork::new(4, &[1]).sign_transfer(0, 1, &[(1, 1)]);
+    model.submit_wallet_operation(Operation::Submit { transfer, notify_spendable: false });
+    model.run_load(0, 50);
+    assert_eq!(model.router.get_open_count(), 0);
+    submit_payment(&mut model, 1);
+    model.run_load(0, 2000);
+    assert_eq!(model.router.get_open_count(), 1);
 }
 
 #[test]
@@ -63,31 +78,30 @@ fn stall_of_the_validators_alone_causes_no_upload() {
 }
 
 #[test]
-fn disconnection_alone_causes_no_upload() {
+fn disconnection_and_a_stall_cause_no_upload() {
     let mut model = certify_predecessor();
     kill_home_gateway(&mut model);
     submit_payment(&mut model, 1);
-    model.run_load(0, 500);
-    assert!(list_uploads_after_stall(&mut model, 0).is_empty());
+    assert!(list_uploads_after_stall(&mut model, 1000).is_empty());
 }
 
 #[test]
-fn uploads_for_many_late_transfers_are_rate_limited() {
+fn gaps_of_many_senders_and_long_transfers_are_closed_together() {
     const SENDER_COUNT: usize = 50;
     let test = TestNetwork::new(4, &[1]);
     let submit_payments = |model: &mut Model, sequence| {
         for sender in 0..SENDER_COUNT {
-            let transfer = test.sign_transfer(sender, sequence, &[(SENDER_COUNT, 1)]);
+            let outputs = vec![(SENDER_COUNT, 1); 1 + 2 * sender];
+            let transfer = test.sign_transfer(sender, sequence, &outputs);
             model.submit_operation(Operation::Submit { transfer, notify_spendable: false });
         }
     };
-    for (stall_millis, expected_counts) in [(200, 10..=11), (700, SENDER_COUNT..=SENDER_COUNT)] {
-        let mut model = certify_predecessor();
-        submit_payments(&mut model, 1);
-        model.run_until_idle();
-        kill_home_gateway(&mut model);
-        submit_payments(&mut model, 2);
-        let upload_count = list_uploads_after_stall(&mut model, stall_millis).len();
-        assert!(expected_counts.contains(&upload_count), "{upload_count} in {stall_millis} ms");
-    }
+    let mut model = certify_predecessor();
+    submit_payments(&mut model, 1);
+    model.run_until_idle();
+    kill_home_gateway(&mut model);
+    model.lacks_certificates = true;
+    submit_payments(&mut model, 2);
+    model.run_load(0, 200);
+    assert_eq!((model.uploaded_slots.len(), model.router.get_open_count()), (SENDER_COUNT, 0));
 }

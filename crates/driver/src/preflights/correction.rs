@@ -22,7 +22,7 @@ pub fn correct_predicate(
     let states = hints.iter().map(|hint| hint.state).filter(|state| !state.is_withheld());
     match predicate {
         Predicate::MinSequence(_) | Predicate::Report(_) => Some(predicate),
-        Predicate::Granted(_) => None,
+        Predicate::Granted(_) | Predicate::MaxBalance(_) => None,
         Predicate::Unlocked { sequence, balance, .. } => {
             let is_closed = |AccountHint { state, is_locked }: &&AccountHint| {
                 state.is_withheld()

@@ -162,6 +162,8 @@ fn future_sequence_is_retried_with_backoff_and_then_pending() {
     let pending = Reply::Outcome(Outcome::Pending(PendingReason::SequenceGap));
     assert_eq!(simulation.get_reply(tag), pending);
     assert!((5..15).contains(&simulation.batches.len()));
+    let timeout = quorumpay_driver::DriverConfig::default().sequence_gap_timeout;
+    assert!((timeout..2 * timeout).contains(&simulation.get_latency(tag)));
 }
 
 #[test]

@@ -11,7 +11,7 @@ mod proof;
 mod proposals;
 mod reports;
 
-use std::io;
+use std::{io, time::Duration};
 
 pub use answer_list::AnswerList;
 pub use batch::{AccountHint, PreflightAnswer, PreflightBatch, PreflightReply, PreflightTree};
@@ -27,6 +27,11 @@ use crate::{
     codec::{self, build_decode_error, read_list_length, read_sequence, write_sequence},
     limits::MAX_SIGNED_READ_ADDRESSES,
 };
+
+/// From this age, the outputs of a lock count toward [`Predicate::MaxBalance`].
+pub const MIN_LATE_LOCK_AGE: Duration = Duration::from_millis(500);
+/// They count until this age, by which relays have completed the transfer even if 13 of 40 are down.
+pub const MAX_LATE_LOCK_AGE: Duration = Duration::from_secs(25);
 
 /// A statement about one account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,9 +57,13 @@ pub enum Predicate {
     /// The validator has granted the proposal with this digest, and has nothing else to tell its device. Only
     /// the proposal's own [`ProposalBatch`] can meet it.
     Granted(Hash),
+    /// The balance and the outputs of late locks that pay the account are together at most this amount. Any quorum has
+    /// an honest voter of each final transfer, so the proof covers the credits whose certificate no validator has.
+    MaxBalance(Amount),
 }
 
 impl Predicate {
+    /// For [`Self::MaxBalance`], the balance in `state` must include the late credits.
     pub fn is_met_by(&self, AccountHint { state, is_locked }: &AccountHint) -> bool {
         match *self {
             Self::MinSequence(sequence) => state.next_sequence >= sequence,
@@ -67,15 +76,18 @@ impl Predicate {
             }
             Self::State(expected) => *state == expected,
             Self::Report(sequence) => state.next_sequence >= sequence,
+            Self::MaxBalance(amount) => state.balance <= amount,
         }
     }
 
     /// Returns the number of acceptances that prove the predicate. A displayed state needs one honest validator.
     pub fn get_threshold(&self, committee: &Committee) -> usize {
         match self {
-            Self::MinSequence(_) | Self::Unlocked { .. } | Self::Report(_) | Self::Granted(_) => {
-                committee.get_quorum()
-            }
+            Self::MinSequence(_)
+            | Self::Unlocked { .. }
+            | Self::Report(_)
+            | Self::Granted(_)
+            | Self::MaxBalance(_) => committee.get_quorum(),
             Self::State(_) => committee.get_max_faulty() + 1,
         }
     }
@@ -126,6 +138,10 @@ impl Preflight {
 
     pub fn get_predicate(&self) -> Option<Predicate> {
         self.account.map(|(_, predicate)| predicate)
+    }
+
+    pub fn has_max_balance(&self) -> bool {
+        matches!(self.account, Some((_, Predicate::MaxBalance(_))))
     }
 
     pub fn count_predicates(&self) -> usize {

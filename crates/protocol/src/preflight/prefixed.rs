@@ -35,6 +35,7 @@ pub struct PrefixedPreflights {
     preflight_count: usize,
     predicate_count: usize,
     prefix_count: usize,
+    has_max_balance: bool,
     bytes: Vec<u8>,
 }
 
@@ -51,7 +52,14 @@ impl PrefixedPreflights {
 
     fn with_capacity(batch_id: Hash, preflight_count: usize) -> Self {
         let bytes = Vec::with_capacity(preflight_count * PREFLIGHT_BYTES);
-        Self { batch_id, preflight_count: 0, predicate_count: 0, prefix_count: 0, bytes }
+        Self {
+            batch_id,
+            preflight_count: 0,
+            predicate_count: 0,
+            prefix_count: 0,
+            has_max_balance: false,
+            bytes,
+        }
     }
 
     #[inline]
@@ -76,6 +84,7 @@ impl PrefixedPreflights {
         self.preflight_count += 1;
         self.predicate_count += preflight.count_predicates();
         self.prefix_count += usize::from(form == PREFIX);
+        self.has_max_balance |= preflight.has_max_balance();
     }
 
     /// Returns the batch, in which each truncated address is its prefix followed by zeros, and for each of
@@ -92,6 +101,11 @@ impl PrefixedPreflights {
         (PreflightBatch(preflights), flags)
     }
 
+    /// Returns whether any predicate is a [`Predicate::MaxBalance`].
+    pub fn has_max_balance(&self) -> bool {
+        self.has_max_balance
+    }
+
     /// Returns the number of address bytes that the encoding omits.
     pub fn count_omitted_bytes(&self) -> usize {
         self.prefix_count * (size_of::<Address>() - KEY_PREFIX_BYTES)
@@ -103,7 +117,7 @@ fn implies_existence(predicate: &Predicate) -> bool {
         Predicate::MinSequence(sequence) | Predicate::Report(sequence) => sequence > Sequence::ZERO,
         Predicate::Unlocked { sequence, balance, .. } => sequence > Sequence::ZERO || balance.0 > 0,
         Predicate::State(state) => state != AccountState::default(),
-        Predicate::Granted(_) => false,
+        Predicate::Granted(_) | Predicate::MaxBalance(_) => false,
     }
 }
 

@@ -97,8 +97,12 @@ pub(crate) struct StaleLockResolver {
 
 impl StaleLockResolver {
     pub(crate) fn new(context: &mut Context<impl From<RequestKind>>) -> Self {
-        let config =
-            DriverConfig { cached_outputs: 0, monitors_activity: true, ..DriverConfig::default() };
+        let config = DriverConfig {
+            cached_outputs: 0,
+            monitors_activity: true,
+            sequence_gap_timeout: Duration::MAX,
+            ..DriverConfig::default()
+        };
         Self {
             driver: Driver::new(context.network.clone(), config, context.random.random()),
             revocations: RevocationFinder::default(),

@@ -8,7 +8,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use quorumpay_driver::{Failure, Outcome};
+use quorumpay_driver::{Failure, Outcome, PendingReason};
 use quorumpay_protocol::{Certificate, Sequence, SignedTransfer};
 use quorumpay_wallet_core::{
     Action, ActionResult, RequestError, StateQuery, join_with_slow_start, run_until_expiry,
@@ -116,18 +116,26 @@ async fn submit_transfer(
     client: &Client,
     signed: &SignedTransfer,
 ) -> Result<ActionResult, RequestError> {
-    let other_error = Mutex::new(None);
-    let certificate = client.try_submission(&signed.transfer, |gateway| {
-        gateway.submit_transfer(signed).inspect_err(|error| {
-            if !error.is_outcome_unknown() {
-                *other_error.lock() = Some(error.clone());
+    let other_error = &Mutex::new(None);
+    let outcome = client.try_submission(&signed.transfer, |gateway| async move {
+        match gateway.submit_transfer(signed).await {
+            // The machine compares the certified transfer with its own.
+            Ok(certificate) => Ok(Outcome::Final(certificate)),
+            // Every gateway would say so until the machine has delivered its last certificate.
+            Err(error) if error.code == "sequence_gap" => {
+                Ok(Outcome::Pending(PendingReason::SequenceGap))
             }
-        })
+            Err(error) => {
+                if !error.is_outcome_unknown() {
+                    *other_error.lock() = Some(error.clone());
+                }
+                Err(error)
+            }
+        }
     });
-    match certificate.await {
-        // The machine compares the certified transfer with its own.
-        Ok(certificate) => Ok(ActionResult::Submit(Outcome::Final(certificate))),
-        Err(error) if error.is_outcome_unknown() => Err(other_error.into_inner().unwrap_or(error)),
+    match outcome.await {
+        Ok(outcome) => Ok(ActionResult::Submit(outcome)),
+        Err(error) if error.is_outcome_unknown() => Err(other_error.lock().take().unwrap_or(error)),
         Err(error) => Err(error),
     }
 }

@@ -77,6 +77,8 @@ impl Checker {
                         maxima.next_sequence >= sequence && maxima.balance >= balance
                     }
                     Some(Predicate::Granted(_)) => false,
+                    // An upper bound claims no stored state.
+                    Some(Predicate::MaxBalance(_)) => true,
                     Some(Predicate::State(state)) => {
                         history.has_durable_state(&[*address], &[state])
                     }

@@ -61,7 +61,9 @@ impl Mutation for PreflightMutation {
 
 fn build_hint((predicate, balance): (Predicate, Amount)) -> AccountHint {
     let next_sequence = match predicate {
-        Predicate::MinSequence(_) | Predicate::Granted(_) => Sequence::ZERO,
+        Predicate::MinSequence(_) | Predicate::Granted(_) | Predicate::MaxBalance(_) => {
+            Sequence::ZERO
+        }
         Predicate::Unlocked { sequence, .. } => sequence,
         Predicate::Report(sequence) => sequence,
         Predicate::State(state) => state.next_sequence,

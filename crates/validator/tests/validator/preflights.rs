@@ -1,9 +1,14 @@
 //! What one validator accepts of a batch of preflights.
 
+use std::time::Duration;
+
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Sequence, ValidatorIndex,
+    AccountState, Address, Amount, EquivocationProof, Sequence, ValidatorIndex,
     message::{Rejection, Request, Response},
-    preflight::{Predicate, PrefixedPreflights, Preflight, PreflightBatch, PreflightReply},
+    preflight::{
+        MAX_LATE_LOCK_AGE, MIN_LATE_LOCK_AGE, Predicate, PrefixedPreflights, Preflight,
+        PreflightBatch, PreflightReply,
+    },
     testing::TestNetwork,
 };
 use quorumpay_validator::Role;
@@ -137,4 +142,62 @@ fn validator_that_may_have_forgotten_a_lock_signs_nothing() {
     cluster.wipe_node(0);
     let request = Request::Preflight(build_batch(&[build_unlocked(0, 1, false)], &[1]).into());
     assert_eq!(cluster.send_request(0, request), Response::Rejected(Rejection::NotActive));
+}
+
+/// Returns a committee whose validator 0 has just locked a payment of 7 to account 0.
+fn lock_credit() -> quorumpay_testkit::Cluster {
+    let mut cluster = quorumpay_testkit::Cluster::start(TestNetwork::new(4, &[BALANCE; 2]));
+    cluster.lock_transfers(0..1, &[cluster.test.sign_transfer(1, 0, &[(0, 3), (1, 1), (0, 4)])]);
+    cluster
+}
+
+/// Returns the late credits of account 0 at validator 0 after `delay`, by both forms of a batch.
+fn find_late_total(cluster: &mut quorumpay_testkit::Cluster, delay: Duration) -> usize {
+    let node = cluster.get_node(0);
+    node.advance_clock_to(node.get_time() + delay);
+    node.poll_replies();
+    let bounds =
+        Vec::from_iter((0..20).map(|total| Predicate::MaxBalance(Amount(BALANCE + total))));
+    let batch = build_batch(&bounds, &[1]);
+    let prefixed = Request::PrefixedPreflight(PrefixedPreflights::new(batch.compute_id(), &batch));
+    let [first, second] = [prefixed, Request::Preflight(batch.into())].map(|request| {
+        match node.send_request(Role::Public, request) {
+            Response::Preflight(reply) => list_refused(&reply).len(),
+            response => panic!("unexpected {response:?}"),
+        }
+    });
+    assert_eq!(first, second);
+    first
+}
+
+#[test]
+fn lock_counts_toward_a_max_balance_between_its_two_ages() {
+    let mut cluster = lock_credit();
+    assert_eq!(find_late_total(&mut cluster, Duration::ZERO), 0);
+    assert_eq!(find_late_total(&mut cluster, MIN_LATE_LOCK_AGE), 7);
+    assert_eq!(find_late_total(&mut cluster, MAX_LATE_LOCK_AGE / 2), 7);
+    assert_eq!(find_late_total(&mut cluster, MAX_LATE_LOCK_AGE / 2), 0);
+}
+
+#[test]
+fn applied_credit_counts_once_toward_a_max_balance() {
+    for age in [MIN_LATE_LOCK_AGE, MAX_LATE_LOCK_AGE / 2] {
+        let mut cluster = lock_credit();
+        assert_eq!(find_late_total(&mut cluster, age), 7);
+        let transfer = cluster.test.sign_transfer(1, 0, &[(0, 3), (1, 1), (0, 4)]);
+        cluster.apply_records(0..1, &[cluster.test.certify_batch(&[transfer])]);
+        assert_eq!(find_late_total(&mut cluster, MIN_LATE_LOCK_AGE), 7);
+    }
+}
+
+#[test]
+fn lock_of_an_equivocator_does_not_count_toward_a_max_balance() {
+    let mut cluster = lock_credit();
+    let transfers = [1, 2].map(|amount| cluster.test.sign_transfer(1, 0, &[(0, amount)]));
+    cluster.send_request(
+        0,
+        Role::Gateway,
+        Request::SubmitProofs(vec![EquivocationProof(transfers)]),
+    );
+    assert_eq!(find_late_total(&mut cluster, MIN_LATE_LOCK_AGE), 0);
 }

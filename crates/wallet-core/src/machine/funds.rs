@@ -1,19 +1,28 @@
 //! Refuses the payments that the balance does not cover.
 //!
-//! A payee can hold the certificate of a credit before the validators have applied it. So the wallet reads
-//! the balance again for [`CREDIT_TIMEOUT`] before it refuses a payment.
+//! A credit is final before the validators have applied it. So the wallet reads the balance again for
+//! [`CREDIT_TIMEOUT`], and then refuses a payment only if a quorum proves that no late credit covers it, as one
+//! does whose gateway has failed. Without that proof it keeps reading until relays have had their time.
 
 use std::time::Duration;
 
-use quorumpay_protocol::Amount;
+use quorumpay_protocol::{
+    Amount,
+    preflight::{MAX_LATE_LOCK_AGE, MIN_LATE_LOCK_AGE, Predicate, Preflight},
+};
+use rand::Rng;
 
-use super::{QueueEnds, State, WalletMachine, payment_state::PaymentEvent};
+use super::{Action, InFlight, QueueEnds, State, WalletMachine, payment_state::PaymentEvent};
 use crate::{FailedPayment, Payment, Store, WalletError, payment::FailureCause};
 
 /// Covers the payer's gateway delivering a certificate, and a relay delivering one that it has missed.
 pub const CREDIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay before the second read. Each later one is twice the last.
 const FIRST_READ_DELAY: Duration = Duration::from_millis(50);
+/// The delay between the reads while a credit is late.
+const LATE_READ_INTERVAL: Duration = Duration::from_millis(250);
+
+const _: () = assert!(MIN_LATE_LOCK_AGE.as_millis() < CREDIT_TIMEOUT.as_millis());
 
 #[derive(Default)]
 pub(super) struct FundsCheck {
@@ -27,11 +36,19 @@ struct CreditWait {
     queue_ends: QueueEnds,
     /// Present while the last read of the balance delays a refusal.
     shortfall: Option<Shortfall>,
+    /// The proven bound of the balance, with every credit that was final at `start_time`.
+    max_balance: Option<Amount>,
+    /// The bound that the next preflight asks for.
+    requested_bound: Option<Amount>,
+    /// Whether the last such preflight was refused.
+    has_late_credit: bool,
 }
 
 #[derive(Clone, Copy)]
 struct Shortfall {
     balance: Amount,
+    /// The highest balance that does not cover the first payment.
+    max_unfunded_balance: Amount,
     /// The fee of the first payment, and its number if it is provisional.
     opening_fee: Amount,
     first_number: Option<u64>,
@@ -49,19 +66,52 @@ impl FundsCheck {
         queue_ends: QueueEnds,
         shortfall: Shortfall,
     ) -> Option<Duration> {
-        let wait = (self.wait.filter(|wait| state.is_first_payment_before(wait.queue_ends)))
-            .unwrap_or(CreditWait { start_time: now, queue_ends, shortfall: None });
+        let mut wait = (self.wait.filter(|wait| state.is_first_payment_before(wait.queue_ends)))
+            .unwrap_or(CreditWait {
+                start_time: now,
+                queue_ends,
+                shortfall: None,
+                max_balance: None,
+                requested_bound: None,
+                has_late_credit: false,
+            });
         let elapsed = now.saturating_sub(wait.start_time);
-        (elapsed < CREDIT_TIMEOUT).then(|| {
-            self.wait = Some(CreditWait { shortfall: Some(shortfall), ..wait });
-            wait.start_time + CREDIT_TIMEOUT.min(2 * elapsed + FIRST_READ_DELAY)
-        })
+        if elapsed >= MAX_LATE_LOCK_AGE
+            || wait.max_balance.is_some_and(|bound| bound <= shortfall.max_unfunded_balance)
+        {
+            return None;
+        }
+        // The lowest bound serves all payments. The highest also holds while small credits arrive.
+        let (bound, read_time) = match wait.has_late_credit {
+            true => (shortfall.max_unfunded_balance, now + LATE_READ_INTERVAL),
+            false => (
+                shortfall.balance,
+                wait.start_time + CREDIT_TIMEOUT.min(2 * elapsed + FIRST_READ_DELAY),
+            ),
+        };
+        (wait.shortfall, wait.requested_bound) = (Some(shortfall), Some(bound));
+        self.wait = Some(wait);
+        Some(read_time)
+    }
+
+    /// Takes the result of [`WalletMachine::start_credit_check`].
+    pub fn record_bound(&mut self, proven: Option<Predicate>) {
+        let Some(wait) = &mut self.wait else { return };
+        wait.has_late_credit = proven.is_none();
+        if let Some(Predicate::MaxBalance(bound)) = proven {
+            wait.max_balance = Some(bound);
+        }
+    }
+
+    /// Returns whether a payment waits for a credit that validators have locked.
+    pub fn is_awaiting_late_credit(&self) -> bool {
+        self.wait.is_some_and(|wait| wait.has_late_credit && wait.shortfall.is_some())
     }
 
     /// Returns the refusal that the provisional `payment` with `number` was waiting for, if any.
     fn find_shortfall(&self, number: u64, payment: &Payment) -> Option<WalletError> {
-        let Shortfall { balance, opening_fee, first_number, provisional_end } =
-            self.wait?.shortfall?;
+        let Shortfall { balance, opening_fee, first_number, provisional_end, .. } =
+            self.wait.filter(|wait| !wait.has_late_credit)?.shortfall?;
         let opening_fee = if first_number == Some(number) { opening_fee } else { Amount::ZERO };
         let is_unfunded = Some(payment.output.amount) > balance.checked_sub(opening_fee);
         let cause = FailureCause::InsufficientFunds { opening_fee, balance };
@@ -86,6 +136,7 @@ impl<S: Store> WalletMachine<S> {
         {
             let opening_fee = self.get_next_opening_fee();
             let Some(output) = self.iter_next_outputs().next() else { return };
+            let max_unfunded_balance = Amount(output.amount.0.saturating_add(opening_fee.0) - 1);
             let is_stored = !self.state.queue.get_stored().is_empty();
             if Some(output.amount) <= balance.checked_sub(opening_fee) {
                 return;
@@ -96,7 +147,13 @@ impl<S: Store> WalletMachine<S> {
             let first_number =
                 self.state.queue.get_provisional().get_first_number().filter(|_| !is_stored);
             let provisional_end = queue_ends.provisional;
-            let shortfall = Shortfall { balance, opening_fee, first_number, provisional_end };
+            let shortfall = Shortfall {
+                balance,
+                max_unfunded_balance,
+                opening_fee,
+                first_number,
+                provisional_end,
+            };
             if let Some(time) =
                 self.funds_check.delay_refusal(now, &self.state, queue_ends, shortfall)
             {
@@ -106,6 +163,21 @@ impl<S: Store> WalletMachine<S> {
             let cause = FailureCause::InsufficientFunds { opening_fee, balance };
             self.state.apply_to_leading(1, |_| PaymentEvent::Refuse(cause.clone()));
         }
+    }
+
+    /// Returns the preflight that bounds the balance with the late credits, if that is due before the next read.
+    pub(super) fn start_credit_check(&mut self, now: Duration) -> Option<Action> {
+        let wait = self.funds_check.wait.as_mut()?;
+        let is_due = now >= wait.start_time + CREDIT_TIMEOUT
+            && wait.shortfall.is_some()
+            && self.state.get_open_transfer().is_none()
+            && self.state.is_first_payment_before(wait.queue_ends);
+        let predicate = Predicate::MaxBalance(wait.requested_bound.take_if(|_| is_due)?);
+        let preflight =
+            Preflight::for_account(self.nonce_generator.random(), self.get_address(), predicate);
+        let queue_ends = self.state.get_queue_ends();
+        self.in_flight = Some(InFlight::Preflight { preflight: preflight.clone(), queue_ends });
+        Some(Action::Preflight(preflight))
     }
 
     /// Stored payments precede provisional ones. But those that `balance` covers wait for one credit only, and then pass

@@ -223,6 +223,8 @@ pub enum RetryReason {
          opening fee)"
     )]
     UnansweredProposal(String),
+    #[error("the balance is too low, but validators may have a credit whose certificate is late")]
+    LateCredit,
     #[error("another device of the account is paying")]
     CompetingDevice,
     #[error("the sequence of an expired or cancelled payment is still open: {0}")]

@@ -323,6 +323,9 @@ impl<S: Store> WalletMachine<S> {
                 let count = self.state.detached.count_blocked();
                 (count > 0).then_some(RetryReason::PossiblyCancelled(count))
             }
+            (None, _) if self.funds_check.is_awaiting_late_credit() => {
+                Some(RetryReason::LateCredit)
+            }
             (None, _) => {
                 (self.state.queue.count_blocked() > 0).then_some(RetryReason::MissingHistory)
             }
@@ -549,6 +552,7 @@ impl<S: Store> WalletMachine<S> {
         } else {
             None
         };
+        let action = action.or_else(|| self.start_credit_check(now));
         Ok(action.unwrap_or_else(|| self.start_slot_request()))
     }
 

@@ -27,7 +27,7 @@ pub(super) struct PreflightPolicy {
     pub is_suspended: bool,
     /// Whether a lower bound of the balance is not enough.
     pub needs_exact_balance: bool,
-    /// Whether the last submission was shed, so that the pending transfer probably has no lock.
+    /// Whether the last submission was shed or met a sequence gap, so that the pending transfer probably has no lock.
     pub is_submission_shed: bool,
     /// Until this time, the check that follows the opening waits for a payment.
     opening_check_time: Duration,
@@ -196,6 +196,9 @@ impl<S: Store> WalletMachine<S> {
         let Some(Predicate::Unlocked { sequence, is_exact: is_exact_requested, .. }) =
             preflight.get_predicate()
         else {
+            if preflight.has_max_balance() {
+                self.funds_check.record_bound(verified.predicate);
+            }
             self.retry_reason = None;
             return Ok(());
         };

@@ -51,8 +51,10 @@ impl<S: Store> WalletMachine<S> {
             self.handle_fee_refusal();
         }
         let is_shed = result.is_shed();
+        let is_gap =
+            matches!(result, ActionResult::Submit(Outcome::Pending(PendingReason::SequenceGap)));
         if matches!(self.in_flight, Some(InFlight::Submit)) {
-            self.preflights.is_submission_shed = is_shed;
+            self.preflights.is_submission_shed = is_shed || is_gap;
         }
         let result = match (self.in_flight.take(), result) {
             (Some(InFlight::Propose { proposal, awaits_all }), ActionResult::Propose(report)) => {
@@ -93,7 +95,10 @@ impl<S: Store> WalletMachine<S> {
             }
             (Some(InFlight::Submit), ActionResult::Submit(outcome)) => {
                 self.is_submission_due = false;
-                self.handle_outcome(now, outcome).inspect_err(|_| self.route_failure_count += 1)
+                // The delivery that follows closes such a gap, so the route has not failed.
+                let is_explained = is_gap && self.state.header.is_last_undelivered;
+                self.handle_outcome(now, outcome)
+                    .inspect_err(|_| self.route_failure_count += u64::from(!is_explained))
             }
             (
                 Some(InFlight::QueryState { state_query, queue_ends }),

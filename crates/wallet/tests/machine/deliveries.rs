@@ -3,6 +3,7 @@
 use std::{future::pending, pin::pin, time::Duration};
 
 use futures::FutureExt;
+use quorumpay_client::{Outcome, PendingReason};
 use quorumpay_wallet::*;
 
 use crate::model::*;
@@ -80,4 +81,37 @@ fn earlier_payment_of_a_payer_that_f_plus_1_validators_withhold_is_acknowledged(
     assert_eq!(machine.get_progress().undelivered_count, 1);
     model.run_machine(&mut machine);
     assert_eq!(machine.get_progress().undelivered_count, 0);
+}
+
+#[test]
+fn sequence_gap_is_closed_on_the_same_route_without_a_state_query() {
+    let gap = ActionResult::Submit(Outcome::Pending(PendingReason::SequenceGap));
+    for is_gateway_lying in [false, true] {
+        let mut model = Model::new(1000);
+        model.distributes_certificates = false;
+        let mut machine = model.open_machine(create_store(KeyOrigin::Generated)).unwrap();
+        machine.enqueue(&[build_payment("a", 1)]).unwrap();
+        let first = model.run_until_submission(&mut machine);
+        machine.handle_result(model.now, ActionResult::Submit(model.submit_transfer(first)));
+        machine.enqueue(&[build_payment("b", 1)]).unwrap();
+        model.run_until_submission(&mut machine);
+        machine.handle_result(model.now, gap.clone());
+
+        let mut actions = Vec::new();
+        for _ in 0..3 {
+            model.now = model.now.max(machine.get_next_timeout().unwrap());
+            let action = machine.poll(model.now).unwrap().action.unwrap();
+            actions.push(action.clone());
+            let is_false = is_gateway_lying && matches!(action, Action::Submit(..));
+            let result = if is_false { gap.clone() } else { model.perform_action(action) };
+            machine.handle_result(model.now, result);
+        }
+        let is_expected = matches!(
+            actions[..],
+            [Action::Deliver { .. }, Action::Preflight(_), Action::Submit(..)]
+        );
+        assert!(is_expected, "{actions:?}");
+        assert_eq!(model.get_paid_memos().len(), if is_gateway_lying { 1 } else { 2 });
+        assert_eq!(machine.get_route_failure_count(), u64::from(is_gateway_lying));
+    }
 }

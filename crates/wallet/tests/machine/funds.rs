@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::Amount;
+use quorumpay_protocol::{Amount, preflight::MAX_LATE_LOCK_AGE};
 use quorumpay_wallet::*;
 
 use crate::{devices::Machine, model::*};
@@ -109,5 +109,68 @@ fn funded_payment_with_a_timeout_passes_a_stream_of_unfunded_ones() {
         }
         collect_results(&mut model, &mut machine, 41 - results.len());
         assert_eq!(model.get_paid_memos(), ["funded"]);
+    });
+}
+
+/// Has a quorum lock the transfer of [`Model::credit_wallet`], whose certificate no validator gets.
+fn certify_undelivered_credit(model: &mut Model, amount: u64) {
+    let transfer = model.cluster.test.sign_transfer(FUNDER, 0, &[(0, amount)]);
+    model.cluster.lock_transfers(0..QUORUM, &[transfer]);
+}
+
+/// Runs `machine` until `end_time` or its first results, and moves the validators' clocks with the wallet's.
+fn run_with_clocks(model: &mut Model, machine: &mut Machine, end_time: Duration) -> PaymentResults {
+    let mut results = Vec::new();
+    while results.is_empty() {
+        let time = machine.get_next_timeout().unwrap_or_default();
+        if time > end_time {
+            break;
+        }
+        let elapsed = time.saturating_sub(model.now);
+        for index in 0..VALIDATOR_COUNT {
+            let node = model.cluster.get_node(index);
+            node.advance_clock_to(node.get_time() + elapsed);
+        }
+        results = model.run_actions(machine, 1).unwrap();
+    }
+    results
+}
+
+#[test]
+fn payment_waits_for_a_final_credit_whose_certificate_no_validator_has() {
+    test_both_modes(|mut model, mut machine| {
+        certify_undelivered_credit(&mut model, 400);
+        machine.enqueue(&[build_payment("a", 500)]).unwrap();
+        assert!(run_with_clocks(&mut model, &mut machine, Duration::from_secs(15)).is_empty());
+        assert_eq!(machine.get_progress().obstacle, Some(RetryReason::LateCredit));
+        model.credit_wallet(400);
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["a"]);
+    });
+}
+
+#[test]
+fn late_credit_delays_a_refusal_only_if_it_covers_the_payment() {
+    for (amount, max_time) in [(399, 2 * CREDIT_TIMEOUT), (400, MAX_LATE_LOCK_AGE + CREDIT_TIMEOUT)]
+    {
+        test_both_modes(|mut model, mut machine| {
+            certify_undelivered_credit(&mut model, amount);
+            machine.enqueue(&[build_payment("a", 500)]).unwrap();
+            let (_, result) = run_with_clocks(&mut model, &mut machine, max_time).remove(0);
+            assert!(matches!(result, Err(WalletError::InsufficientFunds { .. })), "{result:?}");
+            assert!(model.now >= max_time - CREDIT_TIMEOUT);
+        });
+    }
+}
+
+#[test]
+fn deadline_before_a_late_credit_is_no_refusal() {
+    test_both_modes(|mut model, mut machine| {
+        certify_undelivered_credit(&mut model, 400);
+        machine.enqueue_with_deadline(&build_payment("a", 500), 3 * CREDIT_TIMEOUT).unwrap();
+        let (_, result) = run_with_clocks(&mut model, &mut machine, Duration::MAX).remove(0);
+        let is_timeout =
+            matches!(result, Err(WalletError::Unavailable(Some(RetryReason::LateCredit))));
+        assert!(is_timeout, "{result:?}");
     });
 }

@@ -9,6 +9,7 @@
 mod archived;
 mod entries;
 mod expiries;
+mod late_credits;
 mod migrations;
 mod packed;
 mod reader;
@@ -20,6 +21,7 @@ mod table;
 pub use self::{
     entries::{SlotEntries, StoredEntries},
     expiries::ListedExpiry,
+    late_credits::LateCredits,
     migrations::{Format1Slot, TruncatedSlot, WithheldListing},
     packed::PackedSlot,
     reader::{LockIdentity, LockReader, SlotLocation},

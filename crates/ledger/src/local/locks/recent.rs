@@ -90,6 +90,14 @@ impl RecentLocks {
             .flat_map(|group| (0..group.entries.len()).filter_map(|offset| group.get_lock(offset)))
     }
 
+    /// Iterates over the locks that were taken up to `time`, oldest first.
+    pub fn iter_before(&self, time: Duration) -> impl Iterator<Item = BorrowedLock<'_>> {
+        let orders = self.order.iter().take_while(move |order| order.locked_at <= time);
+        orders.map(|order| &self.groups[order.group_key]).flat_map(|group| {
+            (group.ended_count..group.entries.len()).filter_map(|offset| group.get_lock(offset))
+        })
+    }
+
     #[inline]
     pub fn get_lock(&self, key: usize) -> BorrowedLock<'_> {
         let (group_key, offset) = self.locate_entry(key);

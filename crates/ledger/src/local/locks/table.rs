@@ -1,6 +1,6 @@
 //! The state of all locks, and every change to it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     LockPosition, LogPosition, NetworkId, SignedTransfer, Slot, TransferId,
@@ -13,6 +13,7 @@ use super::{
     archived::{AccountSet, ArchivedSlots},
     entries::EntryTable,
     expiries::ExpiryTable,
+    late_credits::{LateCreditTable, LateCredits},
     packed::PackedSlot,
     recent::RecentLocks,
     slot::{ArchivedSlot, BorrowedLock, FingerprintKey, LockedId},
@@ -38,6 +39,7 @@ pub struct LockTable {
     pub entries: EntryTable,
     /// Only an archived slot has these too.
     pub expiries: ExpiryTable,
+    late_credits: LateCreditTable,
     /// The accounts with an archived slot, so that listing them scans no rows.
     archived_accounts: AccountSet,
     /// The keys of the recent locks that were taken after their slot's proof, whose key the row holds.
@@ -62,6 +64,7 @@ impl LockTable {
             archived: ArchivedSlots::default(),
             entries: EntryTable::default(),
             expiries: ExpiryTable::default(),
+            late_credits: LateCreditTable::default(),
             archived_accounts: AccountSet::default(),
             displaced_keys: BTreeMap::new(),
             snapshot_copies: BTreeMap::new(),
@@ -82,6 +85,10 @@ impl LockTable {
 
     pub fn iter_recent_locks(&self) -> impl Iterator<Item = BorrowedLock<'_>> {
         self.recent.iter()
+    }
+
+    pub fn list_late_credits(&mut self, now: Duration) -> Arc<LateCredits> {
+        self.late_credits.list_credits(&self.recent, now)
     }
 
     /// Iterates over the accounts with an archived slot in order, from `start`.
@@ -187,6 +194,7 @@ impl LockTable {
             self.remove_archived_slot(accounts, account);
             self.entries.take_slot(account);
             self.expiries.clear_slot(account);
+            self.late_credits.remove_archived_lock(account);
         }
     }
 
@@ -214,6 +222,7 @@ impl LockTable {
         log: &mut ChangeLog,
         now: Duration,
     ) -> bool {
+        self.late_credits.purge_old_locks(now);
         let mut output_count = 0;
         while let Some(lock) = self.recent.find_due_lock(now) {
             if output_count >= MAX_ARCHIVED_OUTPUTS {
@@ -275,6 +284,8 @@ impl LockTable {
             return false;
         }
         self.archive_recent_lock(accounts, log, account);
+        // The locks of an equivocator may never end, and must not delay its recipients' refusals.
+        self.late_credits.remove_archived_lock(account);
         let mut archived = self.get_archived_slot(accounts, account).unwrap_or_default();
         let mut entries = Vec::from_iter(archived.entry);
         for (id, transfer) in rivals.into_iter().take(2 - entries.len()) {
@@ -428,6 +439,9 @@ impl LockTable {
             proof: self.get_archived_slot(accounts, account).and_then(|slot| slot.proof),
             log_position: lock.log_position,
         };
+        if slot.proof.is_none() {
+            self.late_credits.insert_archived_lock(&lock.into_owned());
+        }
         self.remove_recent_lock(accounts, account);
         self.set_archived_slot(accounts, account, pack_slot(&slot));
     }

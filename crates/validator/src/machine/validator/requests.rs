@@ -74,13 +74,19 @@ impl Validator {
             }
             Request::Preflight(batch) => {
                 let role = permit.role;
-                self.account_reads
-                    .start_read(permit, move |state| Ok(answer_preflights(state, role, &batch)))
+                let credits = (batch.0.iter().any(|each| each.has_max_balance()))
+                    .then(|| context.ledger.list_late_credits(context.now));
+                self.account_reads.start_read(permit, move |state| {
+                    Ok(answer_preflights(state, role, &batch, credits.as_deref()))
+                })
             }
             Request::PrefixedPreflight(prefixed) => {
                 let role = permit.role;
+                let credits = prefixed
+                    .has_max_balance()
+                    .then(|| context.ledger.list_late_credits(context.now));
                 self.account_reads.start_read(permit, move |state| {
-                    answer_prefixed_preflights(state, role, &prefixed)
+                    answer_prefixed_preflights(state, role, &prefixed, credits.as_deref())
                 })
             }
             // Only a listed gateway has deferred requests, and its connection cancels them.

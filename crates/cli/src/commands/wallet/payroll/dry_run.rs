@@ -102,7 +102,9 @@ impl Run<'_> {
         if amount == other_amount {
             return Ok(());
         }
-        let result = check_balance(amount, self.fee_quote.compute_fees(&recipients), balance);
+        let opening_fees = self.fee_quote.compute_fees(&recipients);
+        self.required_amount = add_amounts(amount, opening_fees);
+        let result = check_balance(amount, opening_fees, balance);
         result.map_err(|error| match other_amount {
             Amount::ZERO => error,
             _ => error.with_note(format_args!(

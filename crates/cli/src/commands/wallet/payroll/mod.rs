@@ -4,6 +4,7 @@
 //! confirmation. A crash therefore leaves either none of a file's rows in the wallet or all of them,
 //! and a file of which the wallet knows only some rows is a different file.
 
+mod credit_wait;
 mod dry_run;
 mod openings;
 mod results;
@@ -12,10 +13,10 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     fmt, fs,
     path::PathBuf,
-    time::Duration,
 };
 
 use anyhow::Context;
+use credit_wait::CreditWait;
 use futures::FutureExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use openings::{FeeQuote, quote_opening_fees, refresh_fee_quote};
@@ -26,8 +27,8 @@ use quorumpay_payroll::{
 use quorumpay_protocol::{Address, Amount, Sequence};
 use quorumpay_table::{TableOptions, TableSummary};
 use quorumpay_wallet::{
-    CREDIT_TIMEOUT, CopyStatus, FileStore, Payment, PendingPayment, StoredTransfer, Wallet,
-    WalletError, WalletMachine, describe_delay,
+    CopyStatus, FileStore, Payment, PendingPayment, StoredTransfer, Wallet, WalletError,
+    WalletMachine, describe_delay,
 };
 use results::{write_certificates, write_results};
 use serde::Serialize;
@@ -44,9 +45,6 @@ use crate::{
     output_file::check_output_path,
     prompt::require_confirmation_with_advice,
 };
-
-/// The delay before each further read of a balance that is too low, and may lack a final credit.
-const CREDIT_READ_DELAYS: [Duration; 5] = [CREDIT_TIMEOUT.checked_div(5).unwrap(); 5];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -127,6 +125,8 @@ struct Run<'a> {
     /// The payments that were unfinished at the start, and open their recipients' accounts before
     /// the unpaid rows. A payment that the wallet refuses is removed.
     earlier_payments: Vec<Payment>,
+    /// What the last check of a dry run has compared with the balance.
+    required_amount: Amount,
 }
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
@@ -143,13 +143,11 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let mut run = Run::new(&arguments, &session, &mut machine, payroll, console)?;
 
     let outcome = if arguments.dry_run {
-        let mut outcome = run.check_account(&mut machine);
-        for delay in CREDIT_READ_DELAYS {
-            if outcome.as_ref().is_err_and(|error| error.get_kind() == ErrorKind::InsufficientFunds)
-            {
-                std::thread::sleep(delay);
-                outcome = run.check_account(&mut machine);
-            }
+        let (mut outcome, mut wait) = (run.check_account(&mut machine), CreditWait::default());
+        while outcome.as_ref().is_err_and(|error| error.get_kind() == ErrorKind::InsufficientFunds)
+            && session.run_future(wait.wait_for_next_read(&session, run.required_amount))?
+        {
+            outcome = run.check_account(&mut machine);
         }
         outcome
     } else {
@@ -264,6 +262,7 @@ impl<'a> Run<'a> {
             results,
             fee_quote,
             earlier_payments,
+            required_amount: Amount::ZERO,
         })
     }
 
@@ -274,6 +273,11 @@ impl<'a> Run<'a> {
             recipients.remove(&payment.output.recipient);
         }
         self.fee_quote.compute_fees(&recipients)
+    }
+
+    fn compute_unpaid_total(&self) -> Amount {
+        let Summary { unpaid, unpaid_opening_fees, .. } = self.summarize();
+        Amount(unpaid.amount.0.saturating_add(unpaid_opening_fees.0))
     }
 
     fn check_funds(&self, balance: Amount) -> CommandResult {
@@ -331,11 +335,11 @@ impl<'a> Run<'a> {
             let mut balance = self.synchronize_balance(wallet).await?;
             // No payment is unfinished now, so each handle has its result.
             self.record_available_results();
-            for delay in CREDIT_READ_DELAYS {
-                if self.check_funds(balance).is_err() {
-                    tokio::time::sleep(delay).await;
-                    balance = self.synchronize_balance(wallet).await?;
-                }
+            let mut wait = CreditWait::default();
+            while self.check_funds(balance).is_err()
+                && wait.wait_for_next_read(self.session, self.compute_unpaid_total()).await?
+            {
+                balance = self.synchronize_balance(wallet).await?;
             }
             let failed = wallet.list_failed().await?;
             let failed_keys = BTreeSet::from_iter(failed.iter().map(|each| &each.payment.key));
