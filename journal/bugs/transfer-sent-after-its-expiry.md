@@ -26,6 +26,8 @@ of its turns. A repeat that shortens the expiry time replaces the submission in 
 **Cause.** After a normal close, the kernel keeps retransmitting. The Rust client also closed only the operation's last gateway.
 
 **Fix.** The Rust client's and Python's connections have `SO_LINGER` 0 from the start, which also covers a killed process. An abort resets every silent gateway too.
-`fetch` has no such option, so a TypeScript wallet can still be paid late in this way. It then gets the receipt, and never `expired`.
+`fetch` has no such option. Node.js publishes each request's socket on a diagnostics channel, so the TypeScript SDK later made those sockets end with a reset (`socket-reset.test.ts`).
+The public `resetAndDestroy` refuses a TLS socket, so it uses the TCP handle, which is no documented interface. An own client on `node:https` would have lost the application's proxy.
+A browser can still be paid late in this way, as can a process that exits with the request open. The wallet then gets the receipt, and never `expired`.
 
 **Tests.** `closed_client_resets_its_connection_to_a_gateway`, `abort_resets_the_silent_gateway_that_the_operation_has_left`, and `test_abandoned_request_resets_its_connection` in Python.

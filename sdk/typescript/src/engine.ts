@@ -7,6 +7,7 @@ import { buildError, callNative, type CoreError } from "./core.js";
 import { WalletError } from "./errors.js";
 import { shareConnection } from "./feed-connections.js";
 import type { Network } from "./network.js";
+import { enableSocketReset } from "./socket-reset.js";
 
 type Entry = [key: string, value: string | undefined];
 
@@ -57,6 +58,7 @@ export class Engine {
   private isPollQueued = false;
 
   constructor(network: Network, options: { gatewayUrls: readonly string[]; timeoutMs: number }) {
+    enableSocketReset();
     this.native = callNative(options, (module, value) => new module.Engine(network.native, value));
   }
 

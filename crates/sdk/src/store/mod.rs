@@ -186,7 +186,7 @@ impl HostStore {
         if !self.has_fencing {
             self.check_fence().await?;
         }
-        match self.host.send_request(self.build_commit(&changes)).await {
+        match self.host.send_request(self.build_commit(changes)).await {
             Response::Committed(true) => {}
             Response::Committed(false) => return Err(WalletError::Fenced),
             response => return Err(convert_failure(response)),
@@ -195,9 +195,9 @@ impl HostStore {
         Ok(())
     }
 
-    fn build_commit(&self, changes: &WriteBatch) -> Request {
+    fn build_commit(&self, changes: WriteBatch) -> Request {
         let mut cache = self.cache.lock();
-        let mut batch = cache.trie.apply_batch(changes);
+        let mut batch = cache.trie.apply_batch(&changes);
         batch.extend(take(&mut cache.obsolete_keys).into_iter().map(|key| (key, None)));
         let header = cache.trie.root.map(|root| format_header(FORMAT_VERSION, root));
         batch.push((HEADER_KEY.into(), header.clone()));

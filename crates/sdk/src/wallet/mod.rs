@@ -15,8 +15,8 @@ use futures::{FutureExt, future::Fuse};
 use quorumpay_protocol::{Address, Amount, SigningKey};
 use quorumpay_wallet_core::{
     AccountKey, Dispatcher, IdempotencyKey, KeyOrigin, Payment, PaymentRequest, PendingPayment,
-    Progress, Refund, RestorePolicy, WalletError, WalletHandle, WalletMachine, describe_delay,
-    initialize_store,
+    Progress, Receipt, Refund, RestorePolicy, WalletError, WalletHandle, WalletMachine,
+    describe_delay, initialize_store,
 };
 use serde::Deserialize;
 use tokio::sync::Notify;
@@ -203,7 +203,7 @@ impl Wallet {
             }
             WalletCall::Enqueue { payments } => {
                 let payments: Result<_, _> =
-                    payments.iter().map(|payment| self.parse_payment(payment)).collect();
+                    payments.into_iter().map(|payment| self.parse_payment(&payment)).collect();
                 emit_results(&self.client, id, handle.enqueue_requests(payments?).await?);
             }
             WalletCall::PreparePayment { recipient, timeout_ms } => {
@@ -339,19 +339,30 @@ fn parse_keys(keys: &[String]) -> Result<Vec<IdempotencyKey>, WalletError> {
 fn emit_results(client: &Arc<Client>, id: Id, payments: Vec<PendingPayment>) {
     for (index, payment) in (0..).zip(payments) {
         let (host, client) = (&client.host, client.clone());
+        // A million of these wait at once, so the large future exists only once there is a result.
         let emit_result = async move {
-            let result = match payment.wait_for_receipt().await {
-                Ok(receipt) => client.emit_receipt(id, index, &receipt).await,
-                Err(error) => Err(error.into()),
-            };
-            if let Err(mut error) = result {
-                client.complete_proof(&mut error).await;
-                client.host.emit_event(Event::Error { id, index: Some(index), error });
-            }
+            let result = payment.wait_for_receipt().await;
+            Box::pin(emit_payment_result(&client, id, index, result)).await
         };
         let mut task = emit_result.boxed();
         if task.as_mut().now_or_never().is_none() {
             host.spawn_task(task);
         }
+    }
+}
+
+async fn emit_payment_result(
+    client: &Client,
+    id: Id,
+    index: u32,
+    result: Result<Receipt, WalletError>,
+) {
+    let result = match result {
+        Ok(receipt) => client.emit_receipt(id, index, &receipt).await,
+        Err(error) => Err(error.into()),
+    };
+    if let Err(mut error) = result {
+        client.complete_proof(&mut error).await;
+        client.host.emit_event(Event::Error { id, index: Some(index), error });
     }
 }

@@ -1,5 +1,9 @@
 //! Converts between JavaScript values and those of `quorumpay-sdk`. A function throws an `SdkError`.
 
+#[cfg(target_arch = "wasm32")]
+#[expect(unsafe_code, reason = "an allocator's interface is unsafe")]
+mod allocator;
+
 use std::cell::RefCell;
 
 use quorumpay_sdk::{self as sdk, Function, NetworkFunction, NetworkSource, SdkError};
