@@ -93,6 +93,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The gateway's engine waits for no job](gateway-engine.md)
 - [Gateway entries in the network file](gateway-entries.md)
 - [Batchers](batchers.md)
+- [One write per tick](one-write-per-tick.md)
 - [Certificates that a failed gateway has not delivered](undelivered-certificates.md)
 - [The gateway's capacity and overload control](gateway-overload.md)
 - [The HTTP API and the SDKs](http-api.md)

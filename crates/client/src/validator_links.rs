@@ -1,23 +1,26 @@
 //! The connections and the clock of a quorum driver.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{cmp::Reverse, future::pending, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Network, SigningKey, ValidatorIndex, cost::RequestClass, limits::MAX_FRAME_BYTES,
 };
 use quorumpay_service::Clock;
 use quorumpay_transport::{
-    ConnectionOptions, FrameSender, LinkEvent, LinkEvents, Links, SendError, limit_events,
+    ConnectionOptions, LinkEvent, LinkEvents, Links, SendError, limit_events,
 };
 
 use crate::{
     FollowerOptions, KeyFollower, VALIDATOR_OPTIONS,
-    driver::{Driver, FrameKind, RequestFrame},
+    driver::{Driver, FrameKind, RequestFrame, ValidatorSet},
     list_validator_peers,
 };
 
 /// Events handled between two polls, so that a flood cannot delay the timers.
 const MAX_EVENTS_PER_POLL: usize = 512;
+
+/// About a batching delay, in which each validator's latency gets one new sample.
+const ORDERING_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A send queue holds all windows of the driver, each with one frame beyond it. Hints add up to half to
 /// the votes. The queues share the frames.
@@ -41,6 +44,10 @@ pub struct ValidatorLinks {
     events: LinkEvents,
     clock: Clock,
     key_follower: KeyFollower,
+    /// All validators, slowest first. The copies of a batch take milliseconds to leave the host, and the quorum
+    /// waits for the slowest voter.
+    send_order: Vec<ValidatorIndex>,
+    next_ordering_time: Duration,
 }
 
 impl ValidatorLinks {
@@ -69,7 +76,14 @@ impl ValidatorLinks {
         let (links, events) = Links::start(list_validator_peers(network), identity, options);
         let options = FollowerOptions { links: Some(links.clone()), ..Default::default() };
         let key_follower = KeyFollower::start(network.clone(), options);
-        Self { links, events, clock: Clock::new(), key_follower }
+        Self {
+            links,
+            events,
+            clock: Clock::new(),
+            key_follower,
+            send_order: network.get_committee().iter_indexes().collect(),
+            next_ordering_time: Duration::ZERO,
+        }
     }
 
     /// Also fetches key changes without a hint, so that none delays a payment.
@@ -110,6 +124,7 @@ impl ValidatorLinks {
             handle_event(&self.links, driver, now, event);
         }
         self.key_follower.check_hint();
+        self.update_send_order(driver, now);
         now
     }
 
@@ -122,21 +137,33 @@ impl ValidatorLinks {
         }
     }
 
+    /// The frames for one validator leave in one write.
     pub fn send_frames(&self, frames: impl IntoIterator<Item = RequestFrame>) {
-        for frame in frames {
-            let try_send = if frame.kind == FrameKind::Status {
-                FrameSender::try_send_urgent
-            } else {
-                FrameSender::try_send
-            };
+        let frames = Vec::from_iter(frames);
+        let recipients = frames.iter().fold(ValidatorSet::default(), |set, f| set | f.validators);
+        for &validator in self.send_order.iter().filter(|index| recipients.contains(**index)) {
             // A closed connection is reported by its event.
-            for sender in
-                frame.validators.iter().filter_map(|index| self.links.get_sender(index.into()))
+            let Some(sender) = self.links.get_sender(validator.into()) else { continue };
+            let iter_frames = |is_urgent: bool| {
+                let is_selected = move |frame: &&RequestFrame| {
+                    frame.validators.contains(validator)
+                        && (frame.kind == FrameKind::Status) == is_urgent
+                };
+                frames.iter().filter(is_selected).map(|frame| frame.bytes.clone())
+            };
+            let result = iter_frames(true).try_for_each(|frame| sender.try_send_urgent(frame));
+            if result.and_then(|()| sender.try_send_all(iter_frames(false))) == Err(SendError::Full)
             {
-                if try_send(&sender, frame.bytes.clone()) == Err(SendError::Full) {
-                    sender.close();
-                }
+                sender.close();
             }
+        }
+    }
+
+    fn update_send_order<T: Clone>(&mut self, driver: &Driver<T>, now: Duration) {
+        if now >= self.next_ordering_time {
+            self.next_ordering_time = now + ORDERING_INTERVAL;
+            self.send_order
+                .sort_by_cached_key(|index| Reverse(driver.estimate_vote_latency(now, *index)));
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! After each batch, the next waits for a multiple of the batching delay since the Unix epoch. So the
 //! batches of all gateways reach a validator together and share a verification and an fdatasync, and an
-//! item that follows an idle interval leaves at once.
+//! item that follows an idle interval leaves at once. While several payers share batches, reads and preflights
+//! leave with those, in one write to each validator (journal/one-write-per-tick.md).
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -31,6 +32,13 @@ const MIN_DIVIDED_BATCH_TRANSFERS: usize = 512;
 /// The same while batches queue. They overlap then anyway, and each further one would take capacity.
 const MIN_DIVIDED_QUEUED_BATCH_TRANSFERS: usize = 2048;
 
+/// A batch of several transfers, which shows that another is likely to follow.
+#[derive(Clone, Copy)]
+pub struct SharedBatch {
+    time: Duration,
+    next_batch_time: Duration,
+}
+
 pub struct Batcher<I> {
     class: RequestClass,
     delay: Duration,
@@ -38,6 +46,7 @@ pub struct Batcher<I> {
     items: VecDeque<(I, usize)>,
     next_batch_time: Duration,
     next_full_batch_time: Duration,
+    last_batch_time: Duration,
 }
 
 impl<I> Batcher<I> {
@@ -48,6 +57,7 @@ impl<I> Batcher<I> {
             items: VecDeque::new(),
             next_batch_time: Duration::ZERO,
             next_full_batch_time: Duration::ZERO,
+            last_batch_time: Duration::ZERO,
         }
     }
 
@@ -76,6 +86,18 @@ impl<I> Batcher<I> {
         self.next_batch_time = self.next_batch_time.max(time);
     }
 
+    /// Makes the next batch wait for the tick after `shared`.
+    pub fn wait_for_tick(&mut self, shared: SharedBatch) {
+        self.postpone_next_batch(shared.time, Duration::ZERO);
+    }
+
+    /// Also skips the ticks that the transfers skip for a slow validator, within [`MAX_INTERVAL`].
+    pub fn wait_for_transfers(&mut self, shared: SharedBatch) {
+        let latest_time = compute_batch_time(self.last_batch_time, self.delay, MAX_INTERVAL);
+        self.next_batch_time = self.next_batch_time.max(shared.next_batch_time.min(latest_time));
+        self.wait_for_tick(shared);
+    }
+
     /// Returns all waiting items, as batches, if it is time. `open_batches` has the start times of the
     /// batches that lack a quorum, ascending.
     pub fn poll_batches<T>(
@@ -100,7 +122,12 @@ impl<I> Batcher<I> {
             interval = transit_interval;
         }
         let interval = interval.min(MAX_INTERVAL);
+        self.last_batch_time = now;
         self.next_batch_time = compute_batch_time(now, self.delay, interval);
+        if self.class == RequestClass::Vote && self.items.len() > 1 {
+            context.shared_batch =
+                Some(SharedBatch { time: now, next_batch_time: self.next_batch_time });
+        }
         self.next_full_batch_time =
             compute_batch_time(now, FULL_BATCH_DELAY, interval).min(self.next_batch_time);
         let min_divided_count = match interval > FULL_BATCH_DELAY {

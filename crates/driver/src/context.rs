@@ -9,6 +9,7 @@ use quorumpay_sansio::{Backoff, Timer};
 
 use crate::{
     Completion, DriverOutput, Reply, RequestFrame, ValidatorSet,
+    batcher::SharedBatch,
     coordinate_hints::HintPolicy,
     peers::Peers,
     prefixes::PrefixPolicy,
@@ -28,6 +29,8 @@ pub struct Context<T> {
     /// Separate, so that a preflight's miss lengthens no vote request.
     pub preflight_prefix_policy: Option<PrefixPolicy>,
     pub hint_policy: HintPolicy,
+    /// Set if one has left in this poll.
+    pub shared_batch: Option<SharedBatch>,
     pub output: DriverOutput<T>,
     request_count: u64,
     /// For each validator, how often it was sent key changes, and the time from which it may get more.
@@ -51,6 +54,7 @@ impl<T> Context<T> {
             prefix_policy,
             preflight_prefix_policy,
             hint_policy,
+            shared_batch: None,
             output,
             request_count: 0,
         }

@@ -311,6 +311,11 @@ impl<T: Clone> Driver<T> {
         if !self.are_queries_first {
             self.queries.poll(context);
         }
+        if let Some(shared) = context.shared_batch.take() {
+            self.preflights.align_batches(shared);
+            self.proposals.align_batches(shared);
+            self.reads.align_batches(shared);
+        }
     }
 
     /// Returns when to poll next if no input follows the last poll. `None` means that the driver is idle.

@@ -27,7 +27,7 @@ pub enum FrameKind {
     Status,
     /// A certificate, a lookup, or a retry of a few transfers. It may wait for the next [`Self::Batch`].
     Deferrable,
-    /// Transfers or preflights, which may depend on any earlier certificate.
+    /// Transfers. No frame waits beyond it.
     Batch,
     Other,
 }
@@ -42,7 +42,6 @@ impl FrameKind {
             Request::PartialVote(partial) if partial.indexes.len() < REQUEST_COST_IN_TRANSFERS => {
                 Self::Deferrable
             }
-            Request::Preflight(_) | Request::PrefixedPreflight(_) => Self::Batch,
             _ if request.get_batch().is_some() => Self::Batch,
             _ => Self::Other,
         }

@@ -15,7 +15,7 @@ use quorumpay_sansio::Budget;
 
 use crate::{
     DriverConfig, Failure, Reply, TransferClass, ValidatorSet,
-    batcher::Batcher,
+    batcher::{Batcher, SharedBatch},
     context::Context,
     peers::{REQUEST_COST_IN_TRANSFERS, WORK_PER_RETRY},
     request::{Component, EncodedRequest},
@@ -271,6 +271,10 @@ impl<T: Clone> Reads<T> {
             Response::Rejected(_) => batch.round.record_failure(validator),
             _ => context.peers.record_forgery(validator),
         }
+    }
+
+    pub fn align_batches(&mut self, shared: SharedBatch) {
+        self.batcher.wait_for_tick(shared);
     }
 
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {

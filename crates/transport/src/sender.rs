@@ -48,14 +48,21 @@ impl FrameSender {
         self.queue.try_push(frame, VecDeque::push_front)
     }
 
-    /// Like `try_send` for each of `frames`, but the calling thread encrypts them, and writes as much as the
+    /// Like `try_send` for each of `frames`, but the connection's thread wakes after the last, so that they share
+    /// a system call and packets.
+    pub fn try_send_all(&self, frames: impl IntoIterator<Item = Bytes>) -> Result<(), SendError> {
+        let result = self.queue.try_append(frames);
+        self.queue.writer_waker.wake();
+        result
+    }
+
+    /// Like `try_send_all`, but the calling thread encrypts them, and writes as much as the
     /// socket takes. They neither wake the connection's thread nor wait for it.
     pub fn try_send_inline(
         &self,
         frames: impl IntoIterator<Item = Bytes>,
     ) -> Result<(), SendError> {
-        let insert_frame = |frame| self.queue.try_insert(frame, VecDeque::push_back);
-        let result = frames.into_iter().try_for_each(insert_frame);
+        let result = self.queue.try_append(frames);
         if let Some(writer) = self.writer.upgrade() {
             writer.poll_inline();
         }
@@ -156,6 +163,10 @@ impl SendQueue {
 
     fn try_push(&self, frame: Bytes, insert_frame: Insertion) -> Result<(), SendError> {
         self.try_insert(frame, insert_frame).inspect(|()| self.writer_waker.wake())
+    }
+
+    fn try_append(&self, frames: impl IntoIterator<Item = Bytes>) -> Result<(), SendError> {
+        frames.into_iter().try_for_each(|frame| self.try_insert(frame, VecDeque::push_back))
     }
 
     /// Admission ignores the length of `frame`, so short frames cannot starve a long one.

@@ -19,9 +19,9 @@ use crate::{
 };
 
 /// Limits the frames that are encrypted together, for which an urgent frame must wait. rustls scans
-/// all slices for each record, so this also keeps the cost linear. A system call is still shared by
-/// up to a thousand short frames.
-const MAX_COALESCED_BYTES: usize = 64 << 10;
+/// all slices for each record, so this also keeps the cost linear. It holds what a gateway sends a
+/// validator in one tick at the peak.
+const MAX_COALESCED_BYTES: usize = 128 << 10;
 
 pub(crate) struct Writer {
     pub(crate) socket: OwnedWriteHalf,

@@ -13,7 +13,12 @@ use quorumpay_protocol::{
 };
 
 use super::batch::Entry;
-use crate::{batcher::Batcher, context::Context, request::Component, round::Round};
+use crate::{
+    batcher::{Batcher, SharedBatch},
+    context::Context,
+    request::Component,
+    round::Round,
+};
 
 struct OpenRead<T> {
     request_id: u64,
@@ -35,6 +40,10 @@ impl<T> Guesses<T> {
     /// Takes an entry with a [`Predicate::State`].
     pub fn push_entry(&mut self, entry: Entry<T>) {
         self.batcher.push_item(entry, 1);
+    }
+
+    pub fn align_batches(&mut self, shared: SharedBatch) {
+        self.batcher.wait_for_tick(shared);
     }
 
     pub fn handle_response(&mut self, validator: ValidatorIndex, id: u64, response: Response) {

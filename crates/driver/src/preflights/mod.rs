@@ -27,7 +27,10 @@ use quorumpay_protocol::{
 use quorumpay_sansio::Budget;
 
 use crate::{
-    Announcements, DriverConfig, SpareVotes, batcher::Batcher, context::Context, request::Component,
+    Announcements, DriverConfig, SpareVotes,
+    batcher::{Batcher, SharedBatch},
+    context::Context,
+    request::Component,
 };
 
 /// The predicates of a batch with several preflights. Each proof has the batch's refused sets, so it bounds
@@ -83,6 +86,15 @@ impl<T: Clone> Preflights<T> {
     /// Returns the time from which a poll sends the submitted preflights.
     pub fn get_next_batch_time(&self) -> Duration {
         self.batcher.get_next_batch_time(false)
+    }
+
+    /// Only a quorum's batches reach the slowest validator. A held batch is due already, and could starve.
+    pub fn align_batches(&mut self, shared: SharedBatch) {
+        self.guesses.align_batches(shared);
+        if !self.is_batch_held {
+            self.batcher.wait_for_transfers(shared);
+            self.partial_batcher.wait_for_tick(shared);
+        }
     }
 
     pub fn submit_preflight(&mut self, now: Duration, tag: T, preflight: Preflight) {

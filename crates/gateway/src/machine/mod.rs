@@ -13,6 +13,7 @@
 mod admission;
 mod class_window;
 mod clients;
+mod deferred_frames;
 mod fair_queue;
 mod large_replies;
 mod releases;
@@ -25,11 +26,12 @@ pub(crate) use admission::PAYMENT_BYTES;
 use admission::{Admission, Class};
 pub use clients::ClientId;
 use clients::Clients;
+use deferred_frames::DeferredFrames;
 use fair_queue::FairQueue;
 use large_replies::{LARGE_REPLY_BYTES, LargeReplyBudget};
 use quorumpay_client::{
     Completion, ExpiryOutcome, Failure, Operation, Outcome, Refusal, Reply,
-    driver::{Driver, DriverConfig, DriverOutput, FrameKind, RequestFrame},
+    driver::{Driver, DriverConfig, DriverOutput, RequestFrame},
 };
 use quorumpay_protocol::{Network, codec::get_encoded_length};
 use quorumpay_sansio::Timer;
@@ -104,8 +106,7 @@ pub struct GatewayMachine<T> {
     has_verified: [bool; Class::ALL.len()],
     /// Replies that did not come from the driver.
     completions: Vec<Completion<OpenOperation<T>>>,
-    /// Frames that wait for the next batch.
-    deferred_frames: Vec<RequestFrame>,
+    deferred_frames: DeferredFrames,
     /// The time of the last admission of payments, and the arrival time of its oldest.
     payment_times: Option<(Duration, Duration)>,
     payment_delays: Option<PaymentDelays>,
@@ -138,7 +139,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
             is_verifying: Default::default(),
             has_verified: Default::default(),
             completions: Vec::new(),
-            deferred_frames: Vec::new(),
+            deferred_frames: DeferredFrames::default(),
             payment_times: None,
             payment_delays: None,
             open_count: 0,
@@ -294,18 +295,10 @@ impl<T: Clone + Send> GatewayMachine<T> {
         })?
     }
 
-    /// While the next batch is scheduled, short requests wait to precede it in the same packets. That halves
-    /// the packets, and the wake-ups at both ends.
     fn defer_frames(&mut self, frames: &mut Vec<RequestFrame>) {
-        let has_batch = frames.iter().any(|frame| frame.kind == FrameKind::Batch);
-        let is_batch_scheduled = self.is_verifying[Class::Payment as usize]
-            || self.get_admission_time(Class::Payment).is_some();
-        if has_batch || !is_batch_scheduled {
-            frames.splice(..0, self.deferred_frames.drain(..));
-        } else {
-            let is_deferrable = |frame: &mut RequestFrame| frame.kind == FrameKind::Deferrable;
-            self.deferred_frames.extend(frames.extract_if(.., is_deferrable));
-        }
+        let verification_time = self.payment_times.map(|(time, _)| time);
+        let batch_time = verification_time.or_else(|| self.get_admission_time(Class::Payment));
+        self.deferred_frames.defer_frames(&mut self.timer, batch_time, frames);
     }
 
     fn admit_class(&mut self, now: Duration, class: Class) -> VerificationJob<T> {

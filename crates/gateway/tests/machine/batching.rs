@@ -2,9 +2,15 @@
 
 use std::{ops::Range, time::Duration};
 
-use quorumpay_client::driver::TransferClass;
+use quorumpay_client::{Operation, driver::TransferClass};
+use quorumpay_protocol::{
+    Sequence, ValidatorIndex,
+    message::Request,
+    preflight::{Predicate, Preflight},
+    testing::TestNetwork,
+};
 
-use crate::simulation::Simulation;
+use crate::simulation::{HONEST_CLIENT, Simulation};
 
 fn start_simulation(batch_delay_ms: u64) -> Simulation {
     Simulation::start_with_batch_delay(Duration::from_millis(batch_delay_ms))
@@ -48,6 +54,91 @@ fn partial_batch_waits_for_the_batch_delay() {
     simulation.run_until_idle();
     // The first payment follows an idle interval, and leaves at once.
     assert_eq!(count_batches(&simulation), 1 + 400 / 40);
+}
+
+fn submit_read(simulation: &mut Simulation) -> usize {
+    let (address, min_sequence) = (TestNetwork::derive_address(0), Sequence::ZERO);
+    simulation.submit_operation(HONEST_CLIENT, Operation::Read { address, min_sequence })
+}
+
+#[test]
+fn certificates_reads_and_preflights_share_the_write_of_their_ticks_batch() {
+    let mut simulation = start_simulation(10);
+    simulation.verification_delay_ms = 1;
+    let submit_others = |simulation: &mut Simulation, time_ms: usize| {
+        let address = TestNetwork::derive_address(2);
+        let preflight = Preflight::for_state([time_ms as u8; 16], address, Sequence::ZERO);
+        simulation.submit_operation(HONEST_CLIENT, Operation::Preflight(preflight.into()));
+        submit_read(simulation);
+    };
+    simulation.run_load(105, submit_others);
+    let (write_count, batch_count) = (simulation.write_counts[0], count_batches(&simulation));
+    simulation.run_load(200, submit_others);
+    assert_eq!(count_batches(&simulation) - batch_count, 20);
+    assert_eq!(simulation.write_counts[0] - write_count, 20);
+    simulation.run_until_idle();
+}
+
+#[test]
+fn slow_validator_gets_one_write_for_each_batch_of_payments() {
+    // Of 16 validators, 5 are down. So the last is needed for payments and deliveries, and not for recipients.
+    let mut simulation = Simulation::<16>::start_with_batch_delay(Duration::from_millis(10));
+    for index in 0..5 {
+        simulation
+            .machine
+            .get_driver_mut()
+            .handle_disconnected(simulation.now, ValidatorIndex(index));
+    }
+    simulation.queueing_delays_ms[15] = 120;
+    let submit_others = |simulation: &mut Simulation<16>, time_ms: usize| {
+        let (nonce, address) = ([time_ms as u8; 16], TestNetwork::derive_address(2));
+        let predicate = Predicate::MinSequence(Sequence::ZERO);
+        for preflight in [
+            Preflight::for_account(nonce, address, predicate),
+            Preflight::for_recipients(nonce, vec![address]),
+        ] {
+            simulation.submit_operation(HONEST_CLIENT, Operation::Preflight(preflight.into()));
+        }
+    };
+    let count_writes = |simulation: &Simulation<16>| {
+        let is_status = |request: &Request| (*request == Request::GetStatus).into();
+        let batch_count =
+            simulation.sum_requests(15, |request| request.get_batch().is_some().into());
+        (simulation.write_counts[15] - simulation.sum_requests(15, is_status), batch_count)
+    };
+    simulation.run_load(500, submit_others);
+    let (earlier_write_count, earlier_batch_count) = count_writes(&simulation);
+    simulation.run_load(500, submit_others);
+    let (write_count, batch_count) = count_writes(&simulation);
+    assert!(batch_count - earlier_batch_count < 25, "{batch_count} batches");
+    assert!(
+        write_count - earlier_write_count <= batch_count - earlier_batch_count,
+        "{write_count}"
+    );
+    simulation.run_until_idle();
+}
+
+#[test]
+fn read_after_a_lone_payment_leaves_at_once() {
+    let mut simulation = start_simulation(10);
+    simulation.submit_payment();
+    simulation.run_for(3);
+    let tag = submit_read(&mut simulation);
+    simulation.run_until_idle();
+    assert_eq!(simulation.replies[&tag].0.as_millis(), 2);
+}
+
+#[test]
+fn read_waits_at_most_3_ms_for_the_verification_of_payments() {
+    let mut simulation = start_simulation(10);
+    simulation.verification_delay_ms = 50;
+    simulation.submit_payment();
+    simulation.run_for(0);
+    simulation.verification_delay_ms = 0;
+    let tag = submit_read(&mut simulation);
+    simulation.run_until_idle();
+    // The round trip takes 2 ms.
+    assert_eq!(simulation.replies[&tag].0.as_millis(), 3 + 2);
 }
 
 #[test]

@@ -38,6 +38,8 @@ pub struct Simulation<const N: usize = 4> {
     pub verification_delay_ms: u64,
     /// For each validator, its requests and the encoded length of each response.
     pub requests: [Vec<(Request, usize)>; N],
+    /// For each validator, the polls that have returned frames for it. Those of one poll share a write.
+    pub write_counts: [usize; N],
     /// By tag, with their latencies.
     pub replies: BTreeMap<usize, (Duration, Reply<Certificate>)>,
     /// The transfers with `notify_spendable` that are not final yet.
@@ -88,6 +90,7 @@ impl<const N: usize> Simulation<N> {
             service_time_per_byte: SERVICE_TIME_PER_BYTE,
             verification_delay_ms: 0,
             requests: [const { Vec::new() }; N],
+            write_counts: [0; N],
             replies: BTreeMap::new(),
             spendable_tags: BTreeSet::new(),
             operation_count: 0,
@@ -202,6 +205,10 @@ impl<const N: usize> Simulation<N> {
             }
             let earlier = self.replies.insert(tag, (latency, completion.reply.build_certificate()));
             assert!(earlier.is_none(), "operation {tag} has two replies");
+        }
+        let recipients = output.frames.iter().flat_map(|frame| frame.validators.iter());
+        for validator in BTreeSet::from_iter(recipients) {
+            self.write_counts[usize::from(validator)] += 1;
         }
         for frame in output.frames {
             frame.validators.iter().for_each(|index| self.serve_request(index, &frame.bytes));
