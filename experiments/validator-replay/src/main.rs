@@ -58,6 +58,9 @@ struct Options {
     /// Send the preflights without prefixes
     #[arg(long, requires = "preflights")]
     full_preflight_addresses: bool,
+    /// Omit the equivocators' votes, and the relays' slot queries and proofs
+    #[arg(long)]
+    no_equivocations: bool,
     /// The parent of the validator's temporary directory
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     directory: PathBuf,

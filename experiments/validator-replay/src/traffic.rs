@@ -147,10 +147,13 @@ impl Traffic {
                 build_preflight_event(&batches, batch.index, options.full_preflight_addresses)
             }));
         }
-        let bursts = (0..end_s * DIRECT_VOTE_BURSTS_PER_S).into_par_iter();
-        events.par_extend(bursts.flat_map_iter(|index| generator.build_direct_votes(index)));
-        let rounds = (0..(end_s - RELAY_LOCK_AGE.as_secs() as usize) * PEER_COUNT).into_par_iter();
-        events.par_extend(rounds.flat_map_iter(|index| generator.build_relay_events(index)));
+        if !options.no_equivocations {
+            let bursts = (0..end_s * DIRECT_VOTE_BURSTS_PER_S).into_par_iter();
+            events.par_extend(bursts.flat_map_iter(|index| generator.build_direct_votes(index)));
+            let rounds =
+                (0..(end_s - RELAY_LOCK_AGE.as_secs() as usize) * PEER_COUNT).into_par_iter();
+            events.par_extend(rounds.flat_map_iter(|index| generator.build_relay_events(index)));
+        }
         events.sort_by_key(|event| event.time);
         let [start, end] =
             [PAYMENT_START_S + WARMUP_S, end_s].map(|time_s| Duration::from_secs(time_s as u64));

@@ -1,6 +1,6 @@
 //! Abandoned transfers and equivocations.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, slice, time::Duration};
 
 use quorumpay_protocol::{
     Amount, EquivocationProof, SignedTransfer,
@@ -142,6 +142,50 @@ fn late_second_transfer_is_awaited() {
     cluster.run_for(3 * SECOND);
     cluster.lock_transfers(5..10, &sign_transfers(&cluster, 0..20, 2));
     wait_until_proven(&mut cluster, 4 * SECOND, 20);
+}
+
+/// Has `validators` shed a public client's request for each of `transfers`, in the penalty for an invalid signature.
+fn shed_transfers(cluster: &mut Cluster, validators: Range<usize>, transfers: &[SignedTransfer]) {
+    let forged = SignedTransfer { signature: [1; 64], ..transfers[0].clone() };
+    for index in validators {
+        cluster.test_responses.clear();
+        for transfers in [slice::from_ref(&forged), transfers] {
+            for signed in transfers {
+                cluster.submit_public_request(index, build_vote_request(vec![signed.clone()]));
+            }
+            cluster.run_for(SECOND / 50);
+        }
+        let expected = vec![Response::Rejected(Rejection::Overloaded); transfers.len()];
+        assert_eq!(cluster.test_responses[1..], expected);
+    }
+}
+
+#[test]
+fn conflicting_transfer_that_was_only_shed_prevents_completion() {
+    for (holders, shedders) in [(0..5, 5..10), (0..1, 9..10), (0..5, 0..1)] {
+        let mut cluster = Cluster::start(10);
+        cluster.lock_transfers(holders, &sign_transfers(&cluster, 0..20, 1));
+        let conflicts = sign_transfers(&cluster, 0..20, 2);
+        shed_transfers(&mut cluster, shedders, &conflicts);
+        age_locks(&mut cluster);
+        wait_until_proven(&mut cluster, 10 * SECOND, 20);
+    }
+}
+
+#[test]
+fn shed_transfer_is_locked_only_if_it_is_valid_and_a_relay_queries_its_slot() {
+    let mut cluster = Cluster::start(4);
+    cluster.lock_transfers(0..1, &sign_transfers(&cluster, 0..20, 1));
+    let forge = |signed| SignedTransfer { signature: [1; 64], ..signed };
+    let mut shed = Vec::from_iter(sign_transfers(&cluster, 0..10, 2).into_iter().map(forge));
+    shed.extend(sign_transfers(&cluster, 10..30, 1));
+    shed_transfers(&mut cluster, 0..4, &shed);
+    cluster.wait_until_applied(15 * SECOND, 0..4, 20);
+    cluster.run_for(15 * SECOND);
+    for index in 0..4 {
+        let status = cluster.get_status(index);
+        assert_eq!((status.applied_count, status.lock_count, status.proof_count), (20, 0, 0));
+    }
 }
 
 /// Has validator `index` vote and answer status requests, but answer slot queries with `response`.

@@ -263,6 +263,12 @@ impl Cluster {
         self.get_node(index).submit_request(client, Envelope { id: 0, body });
     }
 
+    /// Like [`Self::submit_request`], as an unlisted client.
+    pub fn submit_public_request(&mut self, index: usize, body: Request) {
+        let client = RequestSource::new(TEST_CONNECTION, Role::Public);
+        self.get_node(index).submit_request(client, Envelope { id: 0, body });
+    }
+
     // These two forward to the testkit's methods, so that their arguments may borrow `self`.
     pub fn apply_records(&mut self, validators: Range<usize>, records: &[Record]) {
         self.validators.apply_records(validators, records);

@@ -3,7 +3,7 @@
 use quorumpay_ledger::{Changes, CheckpointTable};
 use quorumpay_protocol::{
     Incarnation, KeyId,
-    message::{Envelope, Response},
+    message::{Envelope, Request, Response},
 };
 use quorumpay_storage::Uncommitted;
 
@@ -16,6 +16,8 @@ use crate::PruningWait;
 
 pub enum Event {
     Request(IncomingRequest),
+    /// A request of the public that the host has refused as `overloaded`.
+    Shed(Request),
     /// The connection is closed, and sends no further request.
     Disconnected(ConnectionId),
     /// The result of [`Job::run`].

@@ -182,6 +182,11 @@ impl Availability {
         self.phase == Phase::Active && !self.is_disk_full && !self.is_log_lost
     }
 
+    /// Returns whether the validator serves vote requests.
+    pub fn can_lock(self) -> bool {
+        self.can_write() && !self.lacks_payment_space()
+    }
+
     pub fn can_sign_checkpoint(self) -> bool {
         self.phase == Phase::Active && !self.lacks_checkpoint_space() && !self.is_log_lost
     }

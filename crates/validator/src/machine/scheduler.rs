@@ -14,7 +14,7 @@ use quorumpay_protocol::{
 use super::{
     admission::AdmissionPermit,
     client::{ClientId, ConnectionId, TrafficClass},
-    components::expiry_votes::ExpiryVerification,
+    components::{expiry_votes::ExpiryVerification, shed_transfers::VerifiedShedTransfers},
     work::{
         certificates::{PendingCertificate, PendingImport, VerifiedRecord},
         pages::PageResult,
@@ -49,6 +49,7 @@ pub(crate) enum Task {
     },
     /// For each proof, its verified transfers other than the slot's lock.
     StoreProofs(AdmissionPermit, Vec<Vec<SignedTransfer>>),
+    LockShedTransfers(AdmissionPermit, Box<VerifiedShedTransfers>),
     AdoptPage(AdmissionPermit, PageResult),
     /// A proposal whose signature is verified.
     RecordProposal(AdmissionPermit, Box<(ProposalHeader, Proposal)>),
@@ -78,6 +79,7 @@ impl Task {
             | Self::Apply(ApplyTask { permit, .. })
             | Self::FilterLocks { permit, .. }
             | Self::StoreProofs(permit, _)
+            | Self::LockShedTransfers(permit, _)
             | Self::RecordProposal(permit, _)
             | Self::RecordProposals(permit, ..)
             | Self::VoteOnExpiries(permit, _)

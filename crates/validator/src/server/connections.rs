@@ -26,6 +26,7 @@ use super::{
     input::{Inbox, Inboxes, Input, ReceiptTimer},
     listed_gateways::ListedGateways,
     monitoring,
+    refusal_queue::RefusalQueue,
     senders::Senders,
     session::Session,
     side_budget::SideBudget,
@@ -139,9 +140,10 @@ impl Connections {
             let runtime = runtime.map_or_else(Handle::current, |runtime| runtime.handle().clone());
             let (connections, inbox) = (self.clone(), inbox.clone());
             runtime.spawn(async move {
-                let requests = slot_requests.as_deref();
+                let (requests, refusals) = (slot_requests.as_deref(), RefusalQueue::default());
                 let Err(reason) = tokio::select! {
-                    result = connections.read_requests(session, &mut receiver, requests, verifies_certificates, &inbox) => result,
+                    result = connections.read_requests(session, &mut receiver, requests, &refusals, verifies_certificates, &inbox) => result,
+                    result = connections.send_refusals(connection, &refusals) => result,
                     result = connections.repeat_requests(client, requests, &inbox) => result,
                     // The client reconnects, and gets its new role.
                     Ok(_) = gateways.wait_for(|gateways| find_index(gateways) != gateway_index) => {
@@ -161,6 +163,7 @@ impl Connections {
         mut session: Session,
         receiver: &mut FrameReceiver,
         slot_requests: Option<&SlotRequests>,
+        refusals: &RefusalQueue,
         verifies_certificates: bool,
         inbox: &Inbox,
     ) -> Result<std::convert::Infallible> {
@@ -186,7 +189,13 @@ impl Connections {
             received_bytes.increment(frame.len() as u64);
             if !throttle.admit_frame(source, frame.len(), was_queued).await {
                 let id = codec::decode(frame.get(..size_of::<u64>()).unwrap_or_default())?;
-                self.reject_request(connection, id, Rejection::Overloaded);
+                refusals.push_id(id);
+                if source.role == Role::Public
+                    && let Ok(Envelope::<Request> { body, .. }) = codec::decode(&frame)
+                    && body.get_batch().is_some()
+                {
+                    inbox.send(Input::Event(Event::Shed(body))).await.ok();
+                }
                 continue;
             }
             let permit = budget.acquire_permit(&frame).await;
@@ -241,6 +250,18 @@ impl Connections {
     fn reject_request(&self, connection: ConnectionId, id: u64, rejection: Rejection) {
         let response = Envelope { id, body: Response::Rejected(rejection) };
         self.send_replies(vec![RoutedResponse { connection, response }]);
+    }
+
+    async fn send_refusals(
+        &self,
+        connection: ConnectionId,
+        refusals: &RefusalQueue,
+    ) -> Result<std::convert::Infallible> {
+        loop {
+            for id in refusals.take_ids().await {
+                self.reject_request(connection, id, Rejection::Overloaded);
+            }
+        }
     }
 
     /// Passes a listed gateway's deferred requests to the state machine again.

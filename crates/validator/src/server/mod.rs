@@ -19,6 +19,7 @@ mod job_queue;
 mod listed_gateways;
 mod load_meters;
 mod monitoring;
+mod refusal_queue;
 mod router;
 mod scrubbing;
 mod senders;

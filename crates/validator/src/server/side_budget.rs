@@ -21,6 +21,8 @@ use crate::{ClientId, Load, Role, TrafficClass};
 const SHARED_RATE: Rate = Rate { core_divisor: 10, burst: Duration::from_millis(60) };
 /// 3% of a core: 600 direct votes, or 60,000 transfers for a peer's catch-up, per second.
 const FLOOR_RATE: Rate = Rate { core_divisor: 32, burst: Duration::from_millis(2) };
+/// For refusing a class's backlog: 12,000 single vote requests per second, and a second's worth at once.
+const SHEDDING_RATE: Rate = Rate { core_divisor: 32, burst: Duration::from_millis(30) };
 /// Further debt is cancelled, so that one long job cannot stop its class for longer.
 const MAX_DELAY: Duration = Duration::from_millis(250);
 /// How soon a waiting request notices that the votes no longer queue.
@@ -103,6 +105,8 @@ impl Allowance {
 struct ClassBudget {
     is_limited: AtomicBool,
     floor: Allowance,
+    /// Apart from `floor`, so that refusals do not take the turns of other clients.
+    shedding: Allowance,
     /// Tokio's mutex is a FIFO queue. A connection waits in its client's, and then in its class's, so the clients
     /// take turns, and within each the connections.
     client_queues: [Mutex<()>; CLIENT_QUEUE_COUNT],
@@ -123,6 +127,7 @@ impl Default for SideBudget {
         let classes = std::array::from_fn(|_| ClassBudget {
             is_limited: false.into(),
             floor: Allowance::new(FLOOR_RATE),
+            shedding: Allowance::new(SHEDDING_RATE),
             client_queues: std::array::from_fn(|_| Mutex::new(())),
             class_queue: Mutex::new(()),
         });
@@ -174,6 +179,16 @@ impl SideBudget {
             self.charge_time(class, REQUEST_TIME + cpu_time);
         }
         is_admitted
+    }
+
+    /// Returns whether a request of `class` may be refused now, which takes `cpu_time`.
+    pub fn try_shed(&self, class: SideClass, cpu_time: Duration) -> bool {
+        let (allowance, now) = (&self.classes[class as usize].shedding, self.start_time.elapsed());
+        let has_time = allowance.get_delay(now).is_zero();
+        if has_time {
+            allowance.charge_time(now, cpu_time);
+        }
+        has_time
     }
 
     /// Waits until one request of `client` may proceed.

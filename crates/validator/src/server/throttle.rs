@@ -2,7 +2,7 @@
 //!
 //! A listed gateway's socket also carries votes, so its excess is refused at once, and its driver asks other
 //! validators. Any other connection is not read until its turn, which costs nothing. If its requests pile up
-//! meanwhile, they are refused without being decoded.
+//! meanwhile, they are refused. That also empties the socket, in which no relay could find a conflicting transfer.
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,12 +16,7 @@ use crate::{RequestSource, machine::is_query};
 const MAX_WAIT: Duration = Duration::from_millis(200);
 /// The requests that are served before that, however long they wait: those of a wallet that opens.
 const MIN_SERVED_COUNT: u32 = 4;
-/// Bounds the time of one shedding. The rest of a larger backlog stays in the socket.
-const MAX_SHED_BYTES: usize = 512 << 10;
-/// Each shed frame delays its connection's next shedding by this much. The refusals of a flood would otherwise
-/// take the whole budget, and invite retries. TCP's flow control holds the rest back at no cost.
-const SHED_PAUSE_PER_FRAME: Duration = Duration::from_millis(4);
-/// The decryption and the rejection of a frame take about 2 µs, or as long as this many further bytes.
+/// The decryption, the decoding and the rejection of a frame take about 2 µs, or as long as this many further bytes.
 const FRAME_OVERHEAD_BYTES: usize = 512;
 const SHED_TIME_PER_BYTE: Duration = Duration::from_nanos(4);
 /// A read runs among the payments, where its time is not measured. An address takes about 0.6 µs.
@@ -32,29 +27,20 @@ pub struct Throttle {
     /// Since the connection last had no backlog.
     wait_time: Duration,
     served_count: u32,
-    /// Not zero while it sheds.
-    remaining_shed_bytes: usize,
-    next_shed_time: Instant,
+    is_shedding: bool,
 }
 
 impl Throttle {
     pub fn new(budget: Arc<SideBudget>) -> Self {
-        let (wait_time, served_count, remaining_shed_bytes) = Default::default();
-        Self {
-            budget,
-            wait_time,
-            served_count,
-            remaining_shed_bytes,
-            next_shed_time: Instant::now(),
-        }
+        Self { budget, wait_time: Duration::ZERO, served_count: 0, is_shedding: false }
     }
 
     /// Returns whether the previous frame was subject to the limit. Otherwise `was_queued` has no effect.
     pub fn is_active(&self) -> bool {
-        self.served_count > 0 || self.remaining_shed_bytes > 0
+        self.served_count > 0 || self.is_shedding
     }
 
-    /// Returns whether to decode a frame of `source`, after waiting for its turn. `was_queued` says that the
+    /// Returns whether to serve a frame of `source`, after waiting for its turn. `was_queued` says that the
     /// frame had arrived before the previous one was handled.
     pub async fn admit_frame(
         &mut self,
@@ -65,24 +51,18 @@ impl Throttle {
         let class =
             SideClass::from_role(source.role).filter(|class| self.budget.is_limited(*class));
         if class.is_none() || !was_queued {
-            (self.wait_time, self.served_count, self.remaining_shed_bytes) = Default::default();
+            (self.wait_time, self.served_count, self.is_shedding) = Default::default();
         }
         let Some(class) = class else { return true };
-        let start_time = Instant::now();
-        if self.wait_time >= MAX_WAIT
-            && self.served_count >= MIN_SERVED_COUNT
-            && start_time >= self.next_shed_time
-        {
-            (self.wait_time, self.served_count) = Default::default();
-            self.remaining_shed_bytes = MAX_SHED_BYTES;
+        if self.wait_time >= MAX_WAIT && self.served_count >= MIN_SERVED_COUNT {
+            (self.wait_time, self.served_count, self.is_shedding) = (Duration::ZERO, 0, true);
         }
-        if self.remaining_shed_bytes > 0 {
-            let byte_count = FRAME_OVERHEAD_BYTES + frame_bytes;
-            self.remaining_shed_bytes = self.remaining_shed_bytes.saturating_sub(byte_count);
-            self.budget.charge_time(class, SHED_TIME_PER_BYTE * byte_count as u32);
-            self.next_shed_time = self.next_shed_time.max(start_time) + SHED_PAUSE_PER_FRAME;
+        let shed_time = SHED_TIME_PER_BYTE * (FRAME_OVERHEAD_BYTES + frame_bytes) as u32;
+        self.is_shedding = self.is_shedding && self.budget.try_shed(class, shed_time);
+        if self.is_shedding {
             return false;
         }
+        let start_time = Instant::now();
         self.budget.wait_for_turn(class, source.client).await;
         self.wait_time += start_time.elapsed();
         self.served_count += 1;
@@ -130,13 +110,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn endless_backlog_is_shed_in_bounded_parts_and_still_progresses() {
         let (mut throttle, mut served_indexes) = (create_throttle(), Vec::new());
-        for index in 0..1000 {
+        for index in 0..15_000 {
             if admit_after_long_job(&mut throttle, true).await {
                 served_indexes.push(index);
             }
         }
-        // 512 shed frames pause the shedding for 2,048 ms, and each served request waits for 250.
-        assert_eq!(served_indexes, Vec::from_iter((0..4).chain(516..525)));
+        // The burst covers 7,325 frames, and is restored while 4 requests wait for 250 ms each.
+        let expected = (0..4).chain(7329..7333).chain(14_658..14_662);
+        assert_eq!(served_indexes, Vec::from_iter(expected));
     }
 
     #[tokio::test(start_paused = true)]

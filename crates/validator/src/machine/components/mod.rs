@@ -25,6 +25,7 @@ pub(super) mod repairs;
 mod report;
 pub(super) mod report_server;
 pub(super) mod reported_sequences;
+pub(super) mod shed_transfers;
 mod sync_state;
 mod verification_load;
 pub(super) mod vote_pipeline;

@@ -28,6 +28,7 @@ use super::{
         recovery::Recovery,
         repairs::{DamagedSlotSearch, relocate_refetched_slots},
         report_server::ReportServer,
+        shed_transfers::ShedTransfers,
         vote_pipeline::{VotePipeline, release_votes},
     },
     context::{Context, Outbox},
@@ -66,6 +67,7 @@ pub struct Validator {
     scheduler: Scheduler,
     vote_pipelines: [VotePipeline; TrafficClass::COUNT],
     certificate_pipeline: CertificatePipeline,
+    shed_transfers: ShedTransfers,
     account_reads: AccountReads,
     recovery: Recovery,
     report_server: ReportServer,
@@ -123,6 +125,7 @@ impl Validator {
             vote_pipelines: TrafficClass::ALL
                 .map(|class| VotePipeline::new(class, settings.get_worker_count(class))),
             certificate_pipeline: CertificatePipeline::default(),
+            shed_transfers: ShedTransfers::default(),
             account_reads: AccountReads::default(),
             report_server: ReportServer::new(settings.report_page_length),
             checkpoint_receiver: CheckpointReceiver::new(archives.clone()),
@@ -146,6 +149,7 @@ impl Validator {
         self.context.now = now;
         match event {
             Event::Request(request) => self.admit_request(request),
+            Event::Shed(request) => self.shed_transfers.insert_request(now, &request),
             Event::Disconnected(connection) => self.drop_queries(connection),
             Event::Completed(Completion(class, result)) => {
                 self.served_class = Some(class);
@@ -350,6 +354,9 @@ impl Validator {
         }
         let Self { context, scheduler, .. } = self;
         let Some(permit) = context.outbox.admit_request(context.now, client, id, cost) else {
+            if let (Role::Public, IncomingBody::Other(request)) = (client.role, &body) {
+                self.shed_transfers.insert_request(context.now, request);
+            }
             return;
         };
         match body {
@@ -414,6 +421,14 @@ impl Validator {
                 if let Some(rest) = store_proofs(context, permit, proofs) {
                     self.scheduler.push_front(rest);
                 }
+            }
+            Task::LockShedTransfers(permit, verified) if availability.can_lock() => {
+                let server = &mut self.archive_server;
+                self.shed_transfers.lock_transfers(context, server, permit, *verified)
+            }
+            // The relay repeats its query.
+            Task::LockShedTransfers(permit, _) => {
+                context.outbox.reject_request(context.now, permit, Rejection::Overloaded)
             }
             Task::RecordProposal(permit, verified) => {
                 match permit.policy.check_availability(availability) {
@@ -520,6 +535,7 @@ impl Validator {
     fn run_housekeeping(&mut self) {
         let now = self.context.now;
         self.context.outbox.admission.expire_penalties(now);
+        self.shed_transfers.evict_oldest(now);
         // A complete download waits for its installation, however long the disk is full.
         if !self.checkpoint_receiver.is_download_complete() {
             self.checkpoint_receiver.drop_useless_download(&mut self.context);

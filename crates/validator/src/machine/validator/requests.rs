@@ -8,7 +8,7 @@ use quorumpay_protocol::{
 use super::Validator;
 use crate::machine::{
     admission::AdmissionPermit,
-    client::TrafficClass,
+    client::{Role, TrafficClass},
     components::{
         account_reads::answer_read,
         certificate_pipeline::{queue_compact_records, queue_records},
@@ -34,7 +34,8 @@ use crate::machine::{
 
 impl Validator {
     pub(super) fn serve_request(&mut self, permit: AdmissionPermit, request: Request) {
-        let is_disk_full = self.get_availability().lacks_checkpoint_space();
+        let availability = self.get_availability();
+        let is_disk_full = availability.lacks_checkpoint_space();
         let Self { context, scheduler, recovery, archive_server: server, .. } = self;
         let votes = &mut self.vote_pipelines[permit.class as usize];
         match request {
@@ -97,6 +98,12 @@ impl Validator {
             Request::Propose(signed) => verify_proposal(context, server, permit, *signed),
             Request::QuerySlots(_) if sentinels::is_proposal_probe(&request) => {
                 context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
+            }
+            Request::QuerySlots(queries)
+                if matches!(permit.role, Role::Relay | Role::Delegate)
+                    && availability.can_lock() =>
+            {
+                self.shed_transfers.query_slots(context, server, permit, queries)
             }
             Request::QuerySlots(queries) => query_slots(context, server, permit, queries),
             Request::QuerySignedSlot { query, nonce } => {
