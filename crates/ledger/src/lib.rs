@@ -68,7 +68,7 @@ pub use crate::{
         },
         openings::OpeningAllowance,
     },
-    lock_entry::{LockEntryFormat, decode_lock_entry, read_lock_entry},
+    lock_entry::{LockEntryFormat, decode_lock_entry, read_lock_entry, read_lock_sender},
     log_summary::LogSummary,
     precheck::{PrecheckResult, mark_invalid_recipients},
     prepared::PreparedTransfers,

@@ -3,7 +3,7 @@
 use borsh::BorshDeserialize;
 use quorumpay_protocol::{
     ChainHash, Hash, RecordId, Signature, SignedTransfer, TransferId, codec,
-    compact::{push_transfer, read_transfer},
+    compact::{AccountIndex, push_transfer, read_transfer},
 };
 
 use crate::{
@@ -101,4 +101,20 @@ pub fn decode_lock_entry(
 ) -> Result<SignedTransfer, LoadError> {
     let signed = read_lock_entry(finder, &mut payload)?;
     Ok(codec::decode(payload).map(|()| signed)?)
+}
+
+/// Returns the sender of an entry of the lock archive, if it has an account. A compact `payload` starts with that
+/// index, so neither the transfer nor any row is read.
+pub fn read_lock_sender(
+    finder: &AccountFinder,
+    payload: &[u8],
+) -> Result<Option<AccountIndex>, LoadError> {
+    if let Some(mut rest) = payload.strip_prefix(&[COMPACT_TAG])
+        && let Some(index) = codec::read_varint::<u32>(&mut rest)?.checked_sub(1)
+        && index < finder.get_addresses().len()
+    {
+        return Ok(Some(AccountIndex(index)));
+    }
+    let signed = decode_lock_entry(finder, payload)?;
+    Ok(finder.get_view().find_many([(&signed.transfer.get_slot().sender, false)]).remove(0))
 }

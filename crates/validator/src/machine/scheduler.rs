@@ -6,7 +6,8 @@
 use std::vec;
 
 use quorumpay_protocol::{
-    Hash, LockPosition, SignedTransfer, Slot,
+    Hash, LockPosition, SignedTransfer,
+    compact::AccountIndex,
     message::{ApplyResult, Request},
     proposal::{Proposal, ProposalHeader},
 };
@@ -40,11 +41,11 @@ pub(crate) enum Task {
     Request(AdmissionPermit, Request),
     Certify(AdmissionPermit, PendingCertificate),
     Apply(ApplyTask),
-    /// The slots of consecutive entries of the lock archive, and the number of the first.
+    /// The senders of consecutive entries of the lock archive, and the number of the first.
     FilterLocks {
         permit: AdmissionPermit,
         start: LockPosition,
-        slots: Vec<Option<Slot>>,
+        senders: Vec<Option<AccountIndex>>,
         includes_proven: bool,
     },
     /// For each proof, its verified transfers other than the slot's lock.

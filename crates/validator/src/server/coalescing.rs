@@ -9,6 +9,9 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
 use crate::machine::compute_public_interval;
 
 /// The thread also serves catch-up, whose round trips this lengthens.
@@ -17,6 +20,8 @@ const MAX_POLL_DELAY: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub struct WakeUpCoalescer {
     vote_request_count: AtomicU32,
+    /// Until then, a flooding connection waits for its next round.
+    flood_end_time: Mutex<Option<Instant>>,
 }
 
 impl WakeUpCoalescer {
@@ -26,10 +31,21 @@ impl WakeUpCoalescer {
         self.vote_request_count.fetch_add((transfer_count == 1).into(), Ordering::Relaxed);
     }
 
+    /// Waits for the next round of a flooding connection, each of whose packets would wake the thread meanwhile.
+    pub async fn wait_for_round(&self, round_time: Instant) {
+        let extend_flood =
+            |end_time: &mut Option<Instant>| *end_time = Some(round_time).max(*end_time);
+        extend_flood(&mut self.flood_end_time.lock());
+        sleep_until(round_time).await;
+    }
+
     /// Returns how long the thread sleeps, now that it has no task to run. A request would otherwise
     /// spend that time in the state machine, until the next verification.
     pub fn take_poll_delay(&self) -> Duration {
         match self.vote_request_count.swap(0, Ordering::Relaxed) {
+            _ if self.flood_end_time.lock().is_some_and(|time| Instant::now() < time) => {
+                MAX_POLL_DELAY
+            }
             0 => Duration::ZERO,
             count => compute_public_interval(count).min(MAX_POLL_DELAY),
         }

@@ -23,6 +23,7 @@ use tokio::{
 use super::{
     coalescing::WakeUpCoalescer,
     delegate_pools::DelegatePools,
+    flood_pacer::FloodPacer,
     input::{Inbox, Inboxes, Input, ReceiptTimer},
     listed_gateways::ListedGateways,
     monitoring,
@@ -172,6 +173,7 @@ impl Connections {
         let mut source = session.get_configured_source();
         let RequestSource { connection, role, .. } = source;
         let mut throttle = Throttle::new(self.side_budget.clone());
+        let mut pacer = FloodPacer::default();
         let requested_transfers = monitoring::get_requested_transfer_counter(role);
         let budget = match role {
             Role::Public => self.public_frame_budget.clone(),
@@ -179,11 +181,17 @@ impl Connections {
         };
         loop {
             let poll_frame = || unconstrained(receiver.receive()).now_or_never();
-            let queued_frame = throttle.is_active().then(poll_frame).flatten();
+            let queued_frame =
+                (throttle.is_active() || pacer.is_flooding()).then(poll_frame).flatten();
             let was_queued = queued_frame.is_some();
             let frame = match queued_frame {
                 Some(result) => result?,
-                None => receiver.receive().await?,
+                None => {
+                    if let Some(round_time) = pacer.finish_round() {
+                        self.coalescer.wait_for_round(round_time).await;
+                    }
+                    receiver.receive().await?
+                }
             };
             let received_at = Instant::now();
             received_bytes.increment(frame.len() as u64);
@@ -204,6 +212,9 @@ impl Connections {
                 continue;
             }
             let request: Envelope<Request> = codec::decode(&frame)?;
+            if source.role == Role::Public {
+                pacer.record_request(&request.body);
+            }
             if let Some(batch) = request.body.get_batch() {
                 requested_transfers.increment(batch.transfers.len() as u64);
                 if role == Role::Public {

@@ -14,6 +14,7 @@ mod committer;
 mod connections;
 mod delegate_pools;
 mod disk_health;
+mod flood_pacer;
 mod input;
 mod job_queue;
 mod listed_gateways;

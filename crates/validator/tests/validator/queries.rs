@@ -2,9 +2,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use quorumpay_ledger::LockEntryFormat;
 use quorumpay_protocol::{
     Address, Amount, LockPosition, Memo, Sequence, SignedTransfer, Slot, Transfer,
-    codec::get_encoded_length,
     limits::{MAX_MEMO_BYTES, TARGET_LIST_BYTES},
     message::{Envelope, ReadRequest, Request, Response},
     testing::TestNetwork,
@@ -56,13 +56,17 @@ fn run_with_slow_worker(
 
 #[test]
 fn lock_list_is_paged_by_bytes() {
-    let mut cluster = Cluster::start(4, 150);
-    let locks = Vec::from_iter((0..150).map(|account| lock_large_transfer(&mut cluster, account)));
+    let mut cluster = Cluster::start(4, 200);
+    let locks = Vec::from_iter((0..200).map(|account| lock_large_transfer(&mut cluster, account)));
     cluster.now += quorumpay_validator::MAX_RECENT_LOCK_AGE;
     cluster.send_request(0, Request::GetStatus);
 
-    let page_length = TARGET_LIST_BYTES.div_ceil(get_encoded_length(&locks[0]));
-    for (range, has_more) in [(0..page_length, true), (page_length..150, false)] {
+    let accounts = cluster.nodes[0].get_components().validator.get_ledger().get_accounts();
+    let payloads = LockEntryFormat::Compact
+        .encode_payloads(&accounts.get_shared_finder().get_latest(), &locks);
+    let count_bytes = |length: &usize| payloads[..*length].iter().map(Vec::len).sum::<usize>();
+    let page_length = (1..200).find(|length| count_bytes(length) >= TARGET_LIST_BYTES).unwrap();
+    for (range, has_more) in [(0..page_length, true), (page_length..200, false)] {
         let response = cluster.send_request(
             0,
             Request::ListLocks { cursor: LockPosition(range.start as u64), includes_proven: false },

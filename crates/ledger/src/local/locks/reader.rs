@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     replicated::AccountStore,
-    table::{Account, Flag},
+    table::{Account, Flag, PREFETCH_GROUP_LENGTH},
 };
 
 /// Archived slots that one page of locks scans: about 1 ms of work, at two cache misses each.
@@ -168,23 +168,30 @@ impl LockReader<'_> {
         slots.iter().zip(senders).map(|(slot, sender)| self.locate_slot(slot, sender)).collect()
     }
 
-    /// `slots` belong to consecutive entries of the lock archive, from the position `start`. Returns
-    /// those that are still locked on their entry and, unless `includes_proven`, have no proof.
+    /// `senders` belong to consecutive entries of the lock archive, from the position `start`. Returns the
+    /// slots that are still locked on their entry and, unless `includes_proven`, have no proof.
     pub fn filter_pending_locks(
         &self,
         start: LockPosition,
-        slots: &[Option<Slot>],
+        senders: &[Option<AccountIndex>],
         includes_proven: bool,
     ) -> Vec<Slot> {
-        let readable =
-            (0..).zip(slots).filter_map(|(offset, slot)| Some((start + offset, slot.as_ref()?)));
-        let entries = readable.zip(self.find_senders(slots.iter().flatten()));
-        let pending = entries.filter_map(|((position, slot), sender)| {
-            let sender = sender.filter(|sender| includes_proven || !self.has_proof(*sender))?;
-            let archived = self.locks.get_archived_slot(self.accounts, sender)?;
-            (archived.entry == Some(position)).then_some(*slot)
-        });
-        pending.collect()
+        let (table, mut pending) = (self.accounts.get_table(), Vec::new());
+        for (offset, sender) in senders.iter().enumerate() {
+            if offset % PREFETCH_GROUP_LENGTH == 0 {
+                let group = senders[offset..].iter().take(PREFETCH_GROUP_LENGTH);
+                table.prefetch(group.flatten().copied());
+            }
+            if let Some(sender) = *sender
+                && (includes_proven || !self.has_proof(sender))
+                && let Some(archived) = self.locks.get_archived_slot(self.accounts, sender)
+                && archived.entry == Some(start + offset as u64)
+            {
+                let sequence = table[sender].get_next_sequence();
+                pending.push(Slot { sender: *table.get_address(sender), sequence });
+            }
+        }
+        pending
     }
 
     /// Returns the `proofs` whose slot is next and has no proof yet, each with its slot's lock.

@@ -6,6 +6,7 @@ use quorumpay_protocol::{
     EquivocationProof, LockPosition, SignedTransfer, Slot,
     access::{AccessError, SlotQuery, verify_slot_proofs},
     codec::get_encoded_length,
+    compact::AccountIndex,
     expiry::{SlotDetails, SlotExpiry},
     limits::TARGET_LIST_BYTES,
     message::{Response, SlotState},
@@ -140,24 +141,24 @@ pub(crate) fn list_locks(
     }
     server.queue_query(
         permit,
-        move |archives| Ok(archives.read_locked_slots(cursor)),
-        move |permit, slots| {
-            JobResult::Resume(Task::FilterLocks { permit, start: cursor, slots, includes_proven })
+        move |archives| Ok(archives.read_lock_senders(cursor)),
+        move |permit, senders| {
+            JobResult::Resume(Task::FilterLocks { permit, start: cursor, senders, includes_proven })
         },
     );
 }
 
-/// Answers `ListLocks` with those of `slots`, from entry `start` of the lock archive, that are pending.
+/// Answers `ListLocks` with the pending slots of `senders`, from entry `start` of the lock archive.
 pub(crate) fn filter_locks(
     context: &mut Context,
     server: &ArchiveServer,
     permit: AdmissionPermit,
     start: LockPosition,
-    slots: &[Option<Slot>],
+    senders: &[Option<AccountIndex>],
     includes_proven: bool,
 ) {
-    let cursor = start + slots.len() as u64;
-    let slots = context.ledger.get_locks().filter_pending_locks(start, slots, includes_proven);
+    let cursor = start + senders.len() as u64;
+    let slots = context.ledger.get_locks().filter_pending_locks(start, senders, includes_proven);
     let has_more = cursor < server.get_archives().get_lock_archive_end();
     context.outbox.queue_reply_after_commit(permit, Response::Locks { slots, cursor, has_more });
 }

@@ -414,9 +414,14 @@ impl Validator {
                     self.scheduler.push_front(rest);
                 }
             }
-            Task::FilterLocks { permit, start, slots, includes_proven } => {
-                filter_locks(context, &self.archive_server, permit, start, &slots, includes_proven)
-            }
+            Task::FilterLocks { permit, start, senders, includes_proven } => filter_locks(
+                context,
+                &self.archive_server,
+                permit,
+                start,
+                &senders,
+                includes_proven,
+            ),
             Task::StoreProofs(permit, proofs) => {
                 if let Some(rest) = store_proofs(context, permit, proofs) {
                     self.scheduler.push_front(rest);

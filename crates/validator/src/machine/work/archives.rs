@@ -6,13 +6,14 @@ use parking_lot::Mutex;
 use quorumpay_checkpoint::CheckpointStore;
 use quorumpay_ledger::{
     CheckpointTable, CoveredPrefix, LockIdentity, SharedAccountFinder, SlotLocation,
-    TransferLocation, decode_lock_entry,
+    TransferLocation, decode_lock_entry, read_lock_sender,
 };
 use quorumpay_protocol::{
     ArchivePosition, ChainHash, CheckpointRank, EquivocationProof, LockPosition, NetworkId,
-    RecordId, SignedTransfer, Slot, StateRoot,
+    RecordId, SignedTransfer, StateRoot,
     checkpoint::Chunk,
     codec::get_encoded_length,
+    compact::AccountIndex,
     limits::TARGET_LIST_BYTES,
     message::{RecordIds, SlotStatus},
     recovery::ArchiveCursor,
@@ -23,7 +24,7 @@ use quorumpay_storage::{ArchiveReader, StorageError};
 use super::damage::DamageSet;
 use crate::store::StoreStatus;
 
-/// Entries of the lock archive that one `ListLocks` reads: a few milliseconds of a worker.
+/// Entries of the lock archive that one `ListLocks` reads: about 0.2 ms of a worker, and as much of the state thread.
 const MAX_LISTED_ENTRIES: usize = 2048;
 /// Four hours of checkpoints at the default interval: twice a download of 40 million accounts at 2 Mbit/s.
 const MAX_COVERED_END_COUNT: usize = 48;
@@ -151,33 +152,37 @@ impl MeteredArchives {
         result.inspect_err(|_| self.archives.damage.insert_damage(Damage::Lock(identity.slot)))
     }
 
-    /// Returns the slots of one page of the lock archive, from entry `start`. An unreadable entry is
+    /// Returns the senders of one page of the lock archive, from entry `start`. An unreadable entry is
     /// `None`, so that it hides no other.
-    pub fn read_locked_slots(&mut self, start: LockPosition) -> Vec<Option<Slot>> {
-        let (finder, mut slots) = (self.archives.accounts.get_latest(), Vec::new());
-        let result = self.archives.locks.visit_payloads(
-            start.0,
-            MAX_LISTED_ENTRIES,
-            TARGET_LIST_BYTES,
-            |payload| {
-                if self.read_bytes < TARGET_LIST_BYTES {
-                    let signed = decode_lock_entry(&finder, payload)?;
-                    self.read_bytes += get_encoded_length(&signed);
-                    slots.push(Some(*signed.transfer.get_slot()));
-                }
-                anyhow::Ok(())
-            },
-        );
+    pub fn read_lock_senders(&mut self, start: LockPosition) -> Vec<Option<AccountIndex>> {
+        let mut senders = Vec::new();
+        let result = self.append_lock_senders(start, MAX_LISTED_ENTRIES, &mut senders);
         let end = self.archives.get_lock_archive_end().min(start + MAX_LISTED_ENTRIES as u64);
         while result.is_err()
-            && start + (slots.len() as u64) < end
+            && let position = start + senders.len() as u64
+            && position < end
             && self.read_bytes < TARGET_LIST_BYTES
         {
-            let signed = self.read_transfer(TransferLocation::Archive(start + slots.len() as u64));
-            let signed = signed.inspect_err(report_read_error).ok();
-            slots.push(signed.map(|signed| *signed.transfer.get_slot()));
+            if let Err(error) = self.append_lock_senders(position, 1, &mut senders) {
+                report_read_error(&error);
+                senders.push(None);
+            }
         }
-        slots
+        senders
+    }
+
+    fn append_lock_senders(
+        &mut self,
+        start: LockPosition,
+        limit: usize,
+        senders: &mut Vec<Option<AccountIndex>>,
+    ) -> anyhow::Result<()> {
+        let finder = self.archives.accounts.get_latest();
+        self.archives.locks.visit_payloads(start.0, limit, TARGET_LIST_BYTES, |payload| {
+            self.read_bytes += payload.len();
+            senders.push(read_lock_sender(&finder, payload)?);
+            Ok(())
+        })
     }
 
     /// Returns `None` if the record is pruned or not yet written.
