@@ -57,6 +57,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A CPU-time budget for side traffic](side-traffic-budget.md)
 - [A certificate lookup decodes one block](certificate-lookups.md)
 - [The bytes and the recovery time of equivocated slots](equivocated-slots.md)
+- [What 5,000 equivocations per second cost a validator](attack-cost.md)
 
 ## Storage and recovery
 

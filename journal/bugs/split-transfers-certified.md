@@ -72,7 +72,7 @@ A temporary patch recorded every lock at every validator, and every decision of 
 | Age of the first lock at the deciding query, minimum and median | 10.5 s, 16.1 s | 9.1 s, 15.5 s | 11.1 s, 16.9 s |
 
 No validator ever locked the rival of a completed transfer, before the decision or after it. This is cause 1 again: one validator shed 848,904 requests in run 1, and the
-generator stops resending 5 s after an attack is due. The other transfer is then an abandoned one, which must complete. So the relay is unchanged, and
-[the guarantees](../../docs/guarantees.md#requirements-that-are-not-met) state the limit.
+generator stops resending 5 s after an attack is due. The other transfer is then an abandoned one, which must complete. So the relay is unchanged. Release 0.6.0
+[keeps shed transfers as evidence](shed-transfer-hides-a-conflict.md).
 
 The ages omit 11,177 and 19,538 slots of the first two runs, which the generator resolved after the patch had listed the certified slots. The other rows include them.

@@ -1,0 +1,1 @@
+# What 5,000 equivocations per second cost a validator

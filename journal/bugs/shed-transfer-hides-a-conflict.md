@@ -1,0 +1,42 @@
+# Under overload, relays certified one half of a double-spend
+
+**Found by** a model's runs at twice the capacity, in which a sixth of the attacked slots got a certificate. No slot got two, but the brief says that neither transfer may gain a quorum.
+
+## Cause
+
+[An earlier trace](split-transfers-certified.md#sustained-overload) showed that no validator had ever locked the rival of a completed transfer. A validator forgot a request that it had shed,
+and beyond 250 refusals per second it left a connection's requests unread in the socket. The other half then looked like an abandoned transfer, which relays must complete.
+
+## Fix
+
+- A validator keeps the transfers of the public's shed vote requests, unverified: two for each slot, for 5 minutes, in 128 MiB.
+- If a relay or a delegate queries such a slot, a job verifies them, and the ledger takes them as in a vote. The answer then shows the lock or the proof. This is a delayed request without its reply,
+  so no voting rule and no message changes, and relays of 0.5.0 gain too. A forgery is dropped, and so stops no completion.
+- A backlog is shed until the socket is empty, from an allowance of its own. The limit of 250 per second now delays the refusals, and no longer the reading.
+
+| option | verdict |
+| --- | --- |
+| Keep only what was refused before | Not built. At 1,250 requests per second on a connection, four fifths would stay unread |
+| Report the unverified transfer | Not built. `Slots` has no field for it, and a relay takes a forged transfer for a lie of that validator |
+| Lock the shed transfer when a relay asks for a vote on its rival | Not built. It needs the evidence at f + 1 validators, where a query needs it at one |
+| Lock all shed transfers once the overload ends | Not built. Relays would then pay honest transfers that every validator had refused |
+| Drop the refusals beyond the rate | Not built. An honest client with a backlog would wait for its timeout |
+
+## Result
+
+4 validators, each throttled to a fifth of a core, 1 million accounts, 60,000 payments/s and 5,000 equivocations/s for 25 s, on four cores of a busy machine.
+
+| build | attacked slots | certified once |
+| --- | --: | --: |
+| before | 150,468 | 17,983 |
+| after | 150,468 | **0** |
+
+Tests: `conflicting_transfer_that_was_only_shed_prevents_completion`, and `shed_transfer_is_locked_only_if_it_is_valid_and_a_relay_queries_its_slot`.
+`endless_backlog_is_shed_in_bounded_parts_and_still_progresses` has the new bounds.
+
+## Cost and limits
+
+Up to 128 MiB of memory after an overload, and up to 3% of a core for each class that is being shed. A flooder's refusals come up to 5 s late.
+
+The promise cannot hold without limits, because a transfer that no validator remembers equals one that was never sent. The evidence is lost at a restart, beyond about 12,000 shed requests per second,
+and when 290,000 later transfers have displaced it. Anyone can cause the last two with forgeries. A transfer that only a gateway has shed reaches no validator. In every case, at most one half is certified.
