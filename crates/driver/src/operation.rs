@@ -3,7 +3,11 @@
 //! A validator refuses a whole batch for one forged signature, so the driver accepts only
 //! [`VerifiedOperation`]s.
 
-use std::{io, time::Duration};
+use std::{
+    hash::{Hash, Hasher},
+    io, mem,
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{
@@ -131,6 +135,16 @@ impl Operation {
             Self::ReadSignedBatch(request) => {
                 request.addresses.first().unwrap_or(&Address([0; 32]))
             }
+        }
+    }
+
+    /// Hashes what a wallet's retry has in common with this operation. A retry has a new nonce or ballot.
+    pub fn hash_subject(&self, hasher: &mut impl Hasher) {
+        (mem::discriminant(self), self.get_address()).hash(hasher);
+        match self {
+            Self::Submit { transfer, .. } => transfer.signature.hash(hasher),
+            Self::Preflight(signed) => signed.preflight.get_private_slot().hash(hasher),
+            _ => {}
         }
     }
 

@@ -82,6 +82,8 @@ pub struct DriverOutput<T> {
     pub unproductive: Vec<T>,
     /// Operations that a quorum has answered, and that continue. One may appear several times.
     pub answered: Vec<T>,
+    /// The same for repeats of such an operation, which no validator is asked about.
+    pub repeated: Vec<T>,
     /// Failed slot queries, each with the size of the transfers that validators sent for it.
     pub discarded_bytes: Vec<(T, usize)>,
     pub batches: Vec<BatchStatistics>,
@@ -100,6 +102,7 @@ impl<T> Default for DriverOutput<T> {
             new_transfer_count: 0,
             unproductive: Vec::new(),
             answered: Vec::new(),
+            repeated: Vec::new(),
             discarded_bytes: Vec::new(),
             batches: Vec::new(),
             records: Vec::new(),

@@ -39,7 +39,7 @@ use crate::{
     http::{HttpConfig, build_router},
     ingress::{Forwarder, select_batchers},
     machine::GatewayMachine,
-    session::{Origin, Sink},
+    session::{Origin, ReplyAddress, Sink},
     telemetry::Telemetry,
 };
 
@@ -147,6 +147,7 @@ impl Gateway {
                 network.clone(),
                 config.to_driver_config(batchers.batching_count),
                 config.get_max_in_flight(),
+                ReplyAddress::get_stream_tag,
                 rand::random(),
             ),
             links: ValidatorLinks::start(&network, Some(key)).poll_key_changes(network.clone()),

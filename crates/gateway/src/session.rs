@@ -74,6 +74,11 @@ impl ReplyAddress {
     pub fn new(session: Arc<Session>, tag: u64) -> Self {
         Self { session, tag, has_certificate: false }
     }
+
+    /// The calls of one client are independent, as those of wallets behind one address are.
+    pub fn get_stream_tag(&self) -> Option<u64> {
+        matches!(self.session.sink, Sink::Stream(_)).then_some(self.tag)
+    }
 }
 
 impl Session {

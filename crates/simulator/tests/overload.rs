@@ -48,6 +48,29 @@ fn goodput_holds_at_ten_times_the_capacity() {
 }
 
 #[test]
+fn backlog_of_a_burst_drains_in_the_order_of_arrival() {
+    // The longer backlog outlasts the clients' timeout.
+    let unequal_shares = Vec::from_iter((1..=200).map(|index| f64::from(index + 100) / 40_100.0));
+    let cases = [(vec![1.0], 3, 1), (vec![0.75, 0.25], 9, 3), (unequal_shares, 3, 2)];
+    cases.into_par_iter().for_each(|(client_shares, burst_s, gateway_count)| {
+        let disturbance = Disturbance::Burst(burst_s * SECOND);
+        let scenario = Scenario::new(&[Behavior::Down], 0.5);
+        let run = run_scenario(&Scenario {
+            disturbance,
+            client_shares,
+            gateway_count,
+            ..scenario.clone()
+        });
+        println!("{run}");
+        assert!(run.order_ratio <= 1.3, "{gateway_count} gateways: {run}");
+        let busy_seconds = &run.timeline[5..4 * burst_s as usize];
+        let final_count: usize = busy_seconds.iter().map(|(count, _)| count).sum();
+        let capacity = scenario.get_capacity() * busy_seconds.len() as f64;
+        assert!(final_count as f64 >= 0.9 * capacity, "{gateway_count} gateways: {run}");
+    });
+}
+
+#[test]
 fn false_prefix_misses_do_not_make_a_rejecting_validator_a_preferred_voter() {
     let scenario = Scenario::new(&[Behavior::Reject; 3], 10.0);
     let round_trip = Duration::from_millis(80);
@@ -152,20 +175,24 @@ fn mixed_traffic_continues_on_a_longer_route() {
     check_scenario(Scenario { disturbance, has_mixed_traffic: true, ..scenario });
 }
 
-/// Runs payments through one gateway, beside ten times the capacity of each of `classes`.
+/// Payments through one gateway, beside ten times the capacity of each of `classes`.
+fn build_flood_scenario(
+    behavior: Behavior,
+    classes: &[FloodClass],
+    load_factor: f64,
+    link_factor: f64,
+) -> Scenario {
+    let floods = classes.iter().map(|class| (*class, 10.0)).collect();
+    Scenario { floods, link_factor, gateway_count: 1, ..Scenario::new(&[behavior], load_factor) }
+}
+
 fn run_floods(
     behavior: Behavior,
     classes: &[FloodClass],
     load_factor: f64,
     link_factor: f64,
 ) -> Measurements {
-    let floods = classes.iter().map(|class| (*class, 10.0)).collect();
-    let scenario = Scenario {
-        floods,
-        link_factor,
-        gateway_count: 1,
-        ..Scenario::new(&[behavior], load_factor)
-    };
+    let scenario = build_flood_scenario(behavior, classes, load_factor, link_factor);
     let measurements = run_scenario(&scenario);
     println!("{scenario:?}\n{measurements}");
     measurements
@@ -219,7 +246,10 @@ fn known_issue_floods_take_the_payments_share_of_a_slow_validator() {
 #[test]
 #[should_panic(expected = "known issue: timeouts")]
 fn known_issue_flood_of_revocations_times_out_beside_a_byzantine_validator() {
-    let flood = run_floods(Behavior::Mixed, &[FloodClass::Revocation], 0.02, 10.0).floods[0];
-    let failure_count = flood.flooding_client.failed + flood.modest_client.failed;
-    assert_eq!(failure_count, 0, "known issue: timeouts");
+    let scenario = build_flood_scenario(Behavior::Mixed, &[FloodClass::Revocation], 0.02, 10.0);
+    for seed in 0..24 {
+        let flood = run_scenario(&Scenario { seed, ..scenario.clone() }).floods[0];
+        let failure_count = flood.flooding_client.failed + flood.modest_client.failed;
+        assert_eq!(failure_count, 0, "known issue: timeouts with seed {seed}");
+    }
 }

@@ -1,22 +1,33 @@
 //! The operations of one class at one gateway: the pacing of their resends, and whether the gateway
 //! completes any.
+//!
+//! A new operation never waits: the gateway learns its time of arrival, and may have shed the others for a reason
+//! that does not apply to it. The gateway serves the lowest tag first. So while the window of resends is large
+//! enough, they take all of its capacity, and operations complete in the order of their submission.
 
 use std::{collections::BTreeSet, time::Duration};
 
+use quorumpay_protocol::preflight::Predicate;
 use quorumpay_sansio::{Backoff, BackoffTimer, Budget};
 
 use crate::Operation;
 
-/// Transfers, display reads, and the operations that are not batched.
-pub const CLASS_COUNT: usize = 3;
+/// Transfers, the preflights around them, display reads, and the other operations.
+pub const CLASS_COUNT: usize = 4;
 pub const TRANSFER_CLASS: usize = 0;
 
 /// A full window admits one resend per interval, so that it can reopen without a result.
 const MIN_RATE_INTERVAL: Duration = Duration::from_millis(20);
+/// The same while a resend is open, which usually waits in the gateway's queue.
+const OPEN_RESEND_INTERVAL: Duration = Duration::from_millis(100);
+/// A gateway's queue sheds an operation after this time, unless it is full.
+const GATEWAY_QUEUEING_TIME: Duration = Duration::from_millis(300);
 /// The window's growth for the result of a resend, if none has been shed since it was sent: tenfold
 /// in six round trips.
 const FAST_GROWTH: f64 = 0.5;
-/// The growth for any other result: the share of a saturated flow that are shed resends.
+/// The same for the result of a new operation, whose capacity a resend could have used.
+const NEW_OPERATION_GROWTH: f64 = 1.0;
+/// The growth for any other result. As many resends are shed in a saturated flow.
 const SLOW_GROWTH: f64 = 0.125;
 
 /// A gateway has spare capacity while it returns this many results for each operation that it sheds.
@@ -33,14 +44,21 @@ const MIN_STALL_OPERATIONS: usize = 8;
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most that one result advances a [`ServiceClock`], so a stall takes ten results elsewhere.
 const MAX_SERVICE_STEP: Duration = Duration::from_millis(50);
+/// Results of a gateway that sheds count this many times less. Under overload a client's results come in turns, and a
+/// move would cost its operations their times of arrival.
+const OVERLOAD_SLOWDOWN: u32 = 10;
 /// At the maximum, a gateway that fails after each suspension delays 2% of its operations.
 const SUSPENSION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(30));
 
 pub fn get_class(operation: &Operation) -> usize {
     match operation {
         Operation::Submit { .. } => TRANSFER_CLASS,
-        Operation::Read { .. } | Operation::Preflight(_) => 1,
-        _ => 2,
+        Operation::Preflight(signed) => match signed.preflight.get_predicate() {
+            Some(Predicate::State(_) | Predicate::Report(_)) => 2,
+            _ => 1,
+        },
+        Operation::Read { .. } => 2,
+        _ => 3,
     }
 }
 
@@ -53,8 +71,10 @@ pub struct ServiceClock {
 }
 
 impl ServiceClock {
-    pub fn record_result(&mut self, now: Duration) {
-        self.elapsed += now.saturating_sub(self.result_time).min(MAX_SERVICE_STEP);
+    /// `flow` has returned the result.
+    pub fn record_result(&mut self, now: Duration, flow: &Flow) {
+        let step = now.saturating_sub(self.result_time).min(MAX_SERVICE_STEP);
+        self.elapsed += if flow.has_spare_capacity(now) { step } else { step / OVERLOAD_SLOWDOWN };
         self.result_time = now;
     }
 }
@@ -67,13 +87,14 @@ pub struct Flow {
     pub backlog: BTreeSet<BacklogKey>,
     /// Operations that await a reply or the connection.
     pub in_flight_count: usize,
-    /// A shed operation is resent only while `in_flight_count` is below this. A new operation never
-    /// waits, because the gateway may have shed the others for a reason that does not apply to it.
+    /// Those of them that came from the backlog.
+    resend_count: usize,
+    /// A shed operation is resent only while `resend_count` is below this.
     window: f64,
-    /// The part of `window` that new operations have added, and that no result has confirmed.
-    unconfirmed_window: f64,
-    min_rate_time: Duration,
+    last_resend_time: Duration,
     result_time: Option<Duration>,
+    /// The tag of the last result, and when its attempt was sent.
+    last_result: (u64, Option<Duration>),
     /// When a resend was last shed.
     shed_time: Option<Duration>,
     shed_budget: Budget,
@@ -90,10 +111,11 @@ impl Default for Flow {
         Self {
             backlog: BTreeSet::new(),
             in_flight_count: 0,
+            resend_count: 0,
             window: 0.0,
-            unconfirmed_window: 0.0,
-            min_rate_time: Duration::ZERO,
+            last_resend_time: Duration::ZERO,
             result_time: None,
+            last_result: (0, None),
             shed_time: None,
             shed_budget: SHED_BUDGET,
             assigned_count: 0,
@@ -107,8 +129,11 @@ impl Default for Flow {
 impl Flow {
     /// Returns the earliest time of the next resend.
     pub fn get_resend_time(&self) -> Duration {
-        let has_capacity = (self.in_flight_count + 1) as f64 <= self.window;
-        if has_capacity { Duration::ZERO } else { self.min_rate_time }
+        match self.resend_count {
+            count if (count + 1) as f64 <= self.window => Duration::ZERO,
+            0 => self.last_resend_time + MIN_RATE_INTERVAL,
+            _ => self.last_resend_time + OPEN_RESEND_INTERVAL,
+        }
     }
 
     /// Returns whether the gateway has room for the operations of another. The backlog alone does not tell,
@@ -127,45 +152,61 @@ impl Flow {
     pub fn record_send(&mut self, now: Duration, is_paced: bool) {
         self.in_flight_count += 1;
         if is_paced {
-            self.min_rate_time = now + MIN_RATE_INTERVAL;
-        } else if self.backlog.is_empty() {
-            let excess = (self.in_flight_count as f64 - self.window).max(0.0);
-            self.window += excess;
-            self.unconfirmed_window += excess;
+            self.resend_count += 1;
+            self.last_resend_time = now;
         }
     }
 
-    /// Each shed resend takes one from the window, so results pay for all of them. A new operation
-    /// takes back only what it has added, or a stream of shed replays would close the window.
+    /// Reverses the counts of [`Self::record_send`].
+    pub fn end_attempt(&mut self, is_paced: bool) {
+        self.in_flight_count -= 1;
+        self.resend_count -= usize::from(is_paced);
+    }
+
+    /// Each shed resend takes one from the window, so results pay for all of them.
     pub fn record_shed(&mut self, now: Duration, is_paced: bool) {
-        self.shed_time = self.shed_time.max(is_paced.then_some(now));
         if self.shed_budget.is_available(now + MAX_SHED_DEBT) {
             self.shed_budget.withdraw_cost(now, RESULTS_PER_SHED);
         }
-        let decrease = if is_paced { 1.0 } else { self.take_unconfirmed_unit() };
-        self.window = (self.window - decrease).max(0.0);
+        if is_paced {
+            self.shed_time = Some(now);
+            self.window = (self.window - 1.0).max(0.0);
+        }
     }
 
-    fn take_unconfirmed_unit(&mut self) -> f64 {
-        let unit = self.unconfirmed_window.min(1.0);
-        self.unconfirmed_window -= unit;
-        unit
-    }
-
-    /// `resend_time` is when the operation left the backlog, if it did.
-    pub fn record_result(&mut self, now: Duration, resend_time: Option<Duration>) {
-        self.result_time = Some(now);
+    /// `send_time` is that of the operation's attempt, if one is open.
+    pub fn record_result(
+        &mut self,
+        now: Duration,
+        tag: u64,
+        send_time: Option<Duration>,
+        is_paced: bool,
+    ) {
+        (self.result_time, self.last_result) = (Some(now), (tag, send_time));
         self.shed_budget.deposit_cost(1);
-        self.take_unconfirmed_unit();
         self.reset_stall();
         // An unused window says nothing about the gateway's capacity.
-        if resend_time.is_some() || self.window < 2.0 * self.in_flight_count as f64 {
-            self.window += if resend_time > self.shed_time { FAST_GROWTH } else { SLOW_GROWTH };
+        if self.backlog.is_empty() && self.window >= 2.0 * self.resend_count as f64 {
+            self.window = (self.window - SLOW_GROWTH).max(0.0);
+        } else if is_paced || !self.backlog.is_empty() {
+            self.window += match (send_time > self.shed_time, is_paced) {
+                (true, true) => FAST_GROWTH,
+                (true, false) => NEW_OPERATION_GROWTH,
+                (false, _) => SLOW_GROWTH,
+            };
         }
     }
 
     pub fn has_result_since(&self, time: Duration) -> bool {
         self.result_time > Some(time)
+    }
+
+    /// Returns whether the gateway has passed over the attempt with `tag` that it sheds now. Its queue never does:
+    /// it sheds late, and serves no higher tag meanwhile.
+    pub fn is_shed_selective(&self, now: Duration, tag: u64, send_time: Duration) -> bool {
+        let (result_tag, result_send_time) = self.last_result;
+        result_tag > tag
+            && (now < send_time + GATEWAY_QUEUEING_TIME || result_send_time >= Some(send_time))
     }
 
     /// Returns whether enough operations lack a result for [`Self::is_stalled`] to judge the gateway.

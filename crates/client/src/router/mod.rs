@@ -19,6 +19,7 @@ mod gateway_set;
 mod operation;
 mod redelivery;
 mod replies;
+mod shed_tags;
 mod timers;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -36,10 +37,11 @@ use self::{
     gateway_set::{Gateway, GatewaySet, Health, Link},
     operation::{OpenOperation, State, Submitter},
     redelivery::Redelivery,
+    shed_tags::ShedTags,
     timers::TimerQueue,
 };
 use crate::{
-    ClientConfig, Completion, Failure, Operation, Reply, Verifier, stream::TaggedOperation,
+    ClientConfig, Completion, Failure, Operation, Outcome, Reply, Verifier, stream::TaggedOperation,
 };
 pub use quorumpay_protocol::GatewayRanking;
 
@@ -84,6 +86,7 @@ pub struct GatewayRouter {
     /// By the tag on the wire.
     operations: HashMap<u64, Box<OpenOperation>>,
     next_tag: u64,
+    shed_tags: ShedTags,
     /// The address of the latest operation about an account of the caller.
     last_address: Option<Address>,
     redelivery: Redelivery,
@@ -111,6 +114,7 @@ impl GatewayRouter {
             network,
             operations: HashMap::default(),
             next_tag: 0,
+            shed_tags: ShedTags::default(),
             last_address: None,
             timers: TimerQueue::default(),
             next_timeout: None,
@@ -141,7 +145,8 @@ impl GatewayRouter {
         submitter: Submitter,
     ) {
         let mask = self.config.sent_tag_mask;
-        let tag = caller_tag & mask | self.next_tag & !mask;
+        let shed_tag = self.shed_tags.take_tag(now, &operation);
+        let tag = shed_tag.unwrap_or(caller_tag & mask | self.next_tag & !mask);
         let mut open = OpenOperation::new(tag, caller_tag, operation, now + self.config.timeout);
         open.submitter = submitter;
         if self.set.gateways.is_empty()
@@ -315,6 +320,12 @@ impl GatewayRouter {
                     open.arm_timer(&mut self.timers);
                 } else {
                     let reply = open.take_timeout_reply();
+                    if matches!(
+                        reply,
+                        Reply::Outcome(Outcome::Overloaded) | Reply::Failed(Failure::Overloaded)
+                    ) {
+                        self.shed_tags.insert_tag(now, &open.operation, tag);
+                    }
                     self.complete_operation(tag, reply);
                 }
             }

@@ -34,7 +34,7 @@ const HANDSHAKE_BACKOFF_STEPS: u32 = 3;
 /// An operation goes behind the others in the backlog after each this many selective sheds. Otherwise
 /// old replays, which the gateway sheds as lookups, would take all resends from newer payments.
 const SHEDS_PER_PRIORITY: u32 = 3;
-/// A shed is selective if the flow has had a result within this time, that of a gateway's queue.
+/// A shed is selective if a later operation of the flow has had a result within this time.
 const SELECTIVE_SHED_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
@@ -72,7 +72,7 @@ pub enum Submitter {
 }
 
 pub struct OpenOperation {
-    /// The tag on the wire, which is never reused.
+    /// The tag on the wire. Only the retry of an operation that timed out as shed reuses one.
     pub tag: u64,
     pub caller_tag: u64,
     pub operation: Operation,
@@ -158,6 +158,13 @@ impl OpenOperation {
         &mut set.gateways[self.gateway].flows[get_class(&self.operation)]
     }
 
+    fn get_send_time(&self) -> Option<Duration> {
+        match self.state {
+            State::Sent(attempt) => Some(attempt.position.time),
+            _ => None,
+        }
+    }
+
     fn get_backlog_key(&self) -> BacklogKey {
         (self.selective_shed_count / SHEDS_PER_PRIORITY, self.tag)
     }
@@ -171,7 +178,7 @@ impl OpenOperation {
     pub fn detach_from_flow(&mut self, set: &mut GatewaySet) {
         let flow = self.get_flow(set);
         match std::mem::replace(&mut self.state, State::Detached) {
-            State::Unsent | State::Sent(_) => flow.in_flight_count -= 1,
+            State::Unsent | State::Sent(_) => flow.end_attempt(self.is_paced),
             State::Backlogged => _ = flow.backlog.remove(&self.get_backlog_key()),
             State::Detached | State::Backoff { .. } => {}
         }
@@ -270,12 +277,9 @@ impl OpenOperation {
 
     pub fn record_result(&self, now: Duration, gateway: usize, set: &mut GatewaySet) {
         let class = get_class(&self.operation);
-        set.service_clocks[class].record_result(now);
-        let resend_time = match self.state {
-            State::Sent(attempt) if self.is_paced => Some(attempt.position.time),
-            _ => None,
-        };
-        set.gateways[gateway].flows[class].record_result(now, resend_time);
+        set.service_clocks[class].record_result(now, &set.gateways[gateway].flows[class]);
+        let send_time = self.get_send_time();
+        set.gateways[gateway].flows[class].record_result(now, self.tag, send_time, self.is_paced);
     }
 
     /// Records that the gateway that it awaits has returned its certificate.
@@ -290,23 +294,25 @@ impl OpenOperation {
         }
     }
 
-    fn start_backoff(&mut self, now: Duration, set: &mut GatewaySet, rng: &mut impl Rng) {
+    fn start_backoff(&mut self, start_time: Duration, set: &mut GatewaySet, rng: &mut impl Rng) {
         self.detach_from_flow(set);
         let delay = RESEND_BACKOFF.get_delay(self.failure_count);
-        self.state = State::Backoff { end_time: now + rng.random_range(delay / 2..=delay) };
+        self.state = State::Backoff { end_time: start_time + rng.random_range(delay / 2..=delay) };
         self.failure_count += 1;
     }
 
     pub fn handle_shed(&mut self, now: Duration, set: &mut GatewaySet, rng: &mut impl Rng) {
-        let flow = self.get_flow(set);
+        let (flow, send_time) = (self.get_flow(set), self.get_send_time().unwrap_or(now));
         flow.record_shed(now, self.is_paced);
         if flow.has_result_since(now.saturating_sub(SELECTIVE_SHED_INTERVAL)) {
-            self.selective_shed_count += 1;
+            self.selective_shed_count +=
+                u32::from(flow.is_shed_selective(now, self.tag, send_time));
             // Results pace the resends, and a growing backoff would only lose the operation its turn.
             self.failure_count = 0;
         }
         self.shed_time.get_or_insert(now);
-        self.start_backoff(now, set, rng);
+        // Its time in the gateway's queue counts, because later operations can pass it only while it is away.
+        self.start_backoff(send_time, set, rng);
     }
 
     /// A resubmission joins the gateway's open attempt, while another gateway would start a second

@@ -126,7 +126,7 @@ impl<T: Clone> Expiries<T> {
         if !self.submitters.contains_key(&id) {
             self.batcher.push_item((id, request), output_count);
         } else if self.answered_ids.contains(&id) {
-            context.output.answered.push(tag.clone());
+            context.output.repeated.push(tag.clone());
         }
         self.submitters.entry(id).or_default().push_back(Submitter { tag, class, deadline });
         self.deadlines.insert((deadline, id));

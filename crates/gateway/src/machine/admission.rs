@@ -132,6 +132,11 @@ impl Class {
         matches!(self, Self::Read | Self::State)
     }
 
+    /// Returns whether a shed operation keeps its time of arrival, as each step of a payment does.
+    pub fn keeps_arrival_order(self) -> bool {
+        matches!(self, Self::Payment | Self::Preflight | Self::Proposal)
+    }
+
     pub fn is_restrictable(self) -> bool {
         matches!(
             self,

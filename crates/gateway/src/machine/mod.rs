@@ -11,7 +11,9 @@
 //! the jobs of [`GatewayMachine::admit_operations`] and calls [`GatewayMachine::poll`].
 
 mod admission;
+mod arrivals;
 mod class_window;
+mod client_queue;
 mod clients;
 mod deferred_frames;
 mod fair_queue;
@@ -24,10 +26,12 @@ use std::{sync::Arc, time::Duration};
 
 pub(crate) use admission::PAYMENT_BYTES;
 use admission::{Admission, Class};
+use arrivals::ArrivalTable;
+use client_queue::Entry;
 pub use clients::ClientId;
 use clients::Clients;
 use deferred_frames::DeferredFrames;
-use fair_queue::FairQueue;
+use fair_queue::{FairQueue, Position};
 use large_replies::{LARGE_REPLY_BYTES, LargeReplyBudget};
 use quorumpay_client::{
     Completion, ExpiryOutcome, Failure, Operation, Outcome, Refusal, Reply,
@@ -89,11 +93,15 @@ pub struct PaymentDelays {
     pub verification: Duration,
 }
 
+type QueuedOperation<T> = (OpenOperation<T>, Operation);
+
 pub struct GatewayMachine<T> {
     network: Arc<Network>,
     driver: Driver<OpenOperation<T>>,
     /// Indexed by [`Class`].
-    queues: [FairQueue<(OpenOperation<T>, Operation)>; Class::ALL.len()],
+    queues: [FairQueue<QueuedOperation<T>>; Class::ALL.len()],
+    arrivals: ArrivalTable,
+    get_stream_tag: fn(&T) -> Option<u64>,
     admission: Admission,
     releases: Releases,
     next_serial: u32,
@@ -118,11 +126,13 @@ pub struct GatewayMachine<T> {
 }
 
 impl<T: Clone + Send> GatewayMachine<T> {
-    /// `max_in_flight` bounds the payment window, in payments.
+    /// `max_in_flight` bounds the payment window, in payments. `get_stream_tag` returns the tag that a stream's client
+    /// has chosen: it orders that client's operations. Those without one are served by their first arrival.
     pub fn new(
         network: Arc<Network>,
         config: DriverConfig,
         max_in_flight: usize,
+        get_stream_tag: fn(&T) -> Option<u64>,
         seed: u64,
     ) -> Self {
         Self {
@@ -131,6 +141,8 @@ impl<T: Clone + Send> GatewayMachine<T> {
             queues: Class::ALL.map(|class| {
                 FairQueue::new(if class.is_read() { READ_QUEUE_CAPACITY } else { QUEUE_CAPACITY })
             }),
+            arrivals: ArrivalTable::new(seed),
+            get_stream_tag,
             admission: Admission::new(max_in_flight.saturating_mul(PAYMENT_BYTES)),
             releases: Releases::default(),
             next_serial: 0,
@@ -170,7 +182,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
                 ..OpenOperation::new(tag, now, client, class, cost)
             };
             self.open_count += 1;
-            self.queue_operation(open, operation);
+            self.queue_operation(now, open, operation);
         }
     }
 
@@ -303,10 +315,18 @@ impl<T: Clone + Send> GatewayMachine<T> {
 
     fn admit_class(&mut self, now: Duration, class: Class) -> VerificationJob<T> {
         let room = self.admission.get_room(now, class, &self.driver);
-        let (mut operations, cost) = self.queues[class as usize].take_items(room);
+        let (mut queued, cost) = self.queues[class as usize].take_items(now, room);
         if class.is_restrictable() {
-            self.requeue_restricted(now, &mut operations);
+            self.requeue_restricted(now, &mut queued);
         }
+        let mut operations = Vec::from_iter(queued.into_iter().map(|each| {
+            if let (Class::Preflight | Class::Proposal, Some(time)) =
+                (class, each.shed_arrival_time)
+            {
+                self.arrivals.insert_preflight(now, each.item.0.client, time);
+            }
+            each.item
+        }));
         self.admission.withdraw_cost(now, class, cost);
         for group in operations.chunk_by(|(left, _), (right, _)| left.client == right.client) {
             let cost = group.iter().map(|(open, _)| open.cost as usize).sum();
@@ -359,30 +379,57 @@ impl<T: Clone + Send> GatewayMachine<T> {
     }
 
     /// Moves the operations of clients that were restricted while those waited.
-    fn requeue_restricted(
-        &mut self,
-        now: Duration,
-        operations: &mut Vec<(OpenOperation<T>, Operation)>,
-    ) {
+    fn requeue_restricted(&mut self, now: Duration, entries: &mut Vec<Entry<QueuedOperation<T>>>) {
         let mut last_client = None;
-        let is_restricted = |(open, _): &mut (OpenOperation<T>, Operation)| {
+        let is_restricted = |Entry { item: (open, _), .. }: &mut Entry<QueuedOperation<T>>| {
             last_client.take_if(|(client, _)| *client != open.client);
             last_client
                 .get_or_insert_with(|| (open.client, self.clients.is_restricted(now, open.client)))
                 .1
         };
-        for (open, operation) in operations.extract_if(.., is_restricted).collect::<Vec<_>>() {
-            self.queue_operation(OpenOperation { class: Class::Restricted, ..open }, operation);
+        for entry in entries.extract_if(.., is_restricted).collect::<Vec<_>>() {
+            let (open, operation) = entry.item;
+            self.queue_operation(
+                now,
+                OpenOperation { class: Class::Restricted, ..open },
+                operation,
+            );
         }
     }
 
-    fn queue_operation(&mut self, open: OpenOperation<T>, operation: Operation) {
-        let (queue, client, cost) = (&mut self.queues[open.class as usize], open.client, open.cost);
-        let rejected = match self.is_draining {
-            true => Some((open, operation)),
-            false => queue.push_item(client, (open, operation), cost as usize),
-        };
-        self.completions.extend(rejected.map(shed_operation));
+    fn queue_operation(&mut self, now: Duration, open: OpenOperation<T>, operation: Operation) {
+        if self.is_draining {
+            return self.shed_operation(now, (open, operation), None);
+        }
+        let OpenOperation { client, class, cost, arrival_time, .. } = open;
+        let stream_tag = (self.get_stream_tag)(&open.tag);
+        let shed_arrival_time = (class.keeps_arrival_order())
+            .then(|| self.arrivals.take_arrival_time(now, client, stream_tag, &operation))
+            .flatten();
+        let rank =
+            stream_tag.unwrap_or(shed_arrival_time.unwrap_or(arrival_time).as_micros() as u64);
+        let position = Position { client, rank, shed_arrival_time };
+        for entry in
+            self.queues[class as usize].push_item(now, position, (open, operation), cost as usize)
+        {
+            self.shed_operation(now, entry.item, entry.shed_arrival_time);
+        }
+    }
+
+    /// An operation that is shed before its admission has cost nothing.
+    fn shed_operation(
+        &mut self,
+        now: Duration,
+        (open, operation): QueuedOperation<T>,
+        shed_arrival_time: Option<Duration>,
+    ) {
+        if open.class.keeps_arrival_order() {
+            let time = shed_arrival_time.unwrap_or(open.arrival_time);
+            let stream_tag = (self.get_stream_tag)(&open.tag);
+            self.arrivals.insert_shed(now, open.client, stream_tag, &operation, time);
+        }
+        let reply = operation.to_overloaded_reply();
+        self.completions.push(Completion { tag: OpenOperation { cost: 0, ..open }, reply });
     }
 
     fn shed_expired_operations(&mut self, now: Duration) {
@@ -393,10 +440,12 @@ impl<T: Clone + Send> GatewayMachine<T> {
         }
         self.expiry_time = now + EXPIRY_INTERVAL;
         self.timer.arm_timeout(self.expiry_time);
-        for queue in &mut self.queues {
-            let expired =
-                queue.take_expired(|(open, _)| now >= open.arrival_time + MAX_QUEUEING_TIME);
-            self.completions.extend(expired.into_iter().map(shed_operation));
+        let is_expired =
+            |(open, _): &QueuedOperation<T>| now >= open.arrival_time + MAX_QUEUEING_TIME;
+        for class in Class::ALL {
+            for expired in self.queues[class as usize].take_expired(is_expired) {
+                self.shed_operation(now, expired.item, expired.shed_arrival_time);
+            }
         }
     }
 
@@ -450,13 +499,6 @@ impl<T: Clone + Send> GatewayMachine<T> {
             self.admission.withdraw_cost(now, Class::Restricted, cost);
         }
     }
-}
-
-/// An operation that is shed before its admission has cost nothing.
-fn shed_operation<T>(
-    (open, operation): (OpenOperation<T>, Operation),
-) -> Completion<OpenOperation<T>> {
-    Completion { tag: OpenOperation { cost: 0, ..open }, reply: operation.to_overloaded_reply() }
 }
 
 /// Returns the unproductive cost that only a reply shows: a failure that the client caused, or transfers

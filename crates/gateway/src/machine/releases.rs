@@ -39,9 +39,11 @@ impl Releases {
             }
         };
         let is_in_window = |open: &OpenOperation<T>| open.class.has_class_window() && open.cost > 0;
-        for open in output.answered.iter().filter(|open| is_in_window(open)) {
-            if self.answered.insert(open.serial) {
-                add_release(open, true);
+        for (operations, is_served) in [(&output.repeated, false), (&output.answered, true)] {
+            for open in operations.iter().filter(|open| is_in_window(open)) {
+                if self.answered.insert(open.serial) {
+                    add_release(open, is_served);
+                }
             }
         }
         for Completion { tag: open, reply } in &output.completions {

@@ -1,5 +1,6 @@
 //! The gateway's state machine against the testkit's validators, in virtual time.
 
+mod arrival_order;
 mod batching;
 mod clock;
 mod delay;

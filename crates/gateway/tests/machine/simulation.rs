@@ -78,7 +78,8 @@ impl<const N: usize> Simulation<N> {
             cancels_deferred_requests: true,
             ..DriverConfig::default()
         };
-        let mut machine = GatewayMachine::new(cluster.test.network.clone(), config, 1 << 16, 0);
+        let mut machine =
+            GatewayMachine::new(cluster.test.network.clone(), config, 1 << 16, |_| None, 0);
         for index in 0..N as u8 {
             machine.get_driver_mut().handle_connected(START_TIME, ValidatorIndex(index));
         }

@@ -114,6 +114,33 @@ fn repeats_of_an_undecided_expiry_request_take_no_room() {
 }
 
 #[test]
+fn repeats_of_an_undecided_expiry_request_earn_no_window() {
+    let [alone, beside_repeats] = [0, 20].map(|repeat_count| {
+        let mut simulation = Simulation::new();
+        simulation.queueing_delays_ms = [0, 0, 0, 9000];
+        let test = &simulation.cluster.test;
+        let [locked, other] = [1, 2].map(|amount| test.sign_transfer(0, 0, &[(1, amount)]));
+        let repeated = Operation::SubmitExpiry(test.sign_confirmation(0, &other).into());
+        simulation.cluster.lock_transfers(0..1, &[locked]);
+        simulation.submit_operation(ClientId(1), repeated.clone());
+        for _ in 0..100 {
+            simulation.run_for(10);
+            (0..repeat_count)
+                .for_each(|_| _ = simulation.submit_operation(ClientId(1), repeated.clone()));
+        }
+        // No validator answers these, so the window bounds those that are admitted.
+        simulation.queueing_delays_ms = [9000; 4];
+        let tags = Vec::from_iter((1..2000).map(|sender| {
+            let request = simulation.cluster.test.sign_revocation(sender, 0);
+            simulation.submit_operation(HONEST_CLIENT, Operation::SubmitExpiry(request.into()))
+        }));
+        simulation.run_for(400);
+        tags.iter().filter(|tag| !simulation.replies.contains_key(tag)).count()
+    });
+    assert!(beside_repeats <= alone + alone / 20, "{beside_repeats} are admitted, against {alone}");
+}
+
+#[test]
 fn queries_beyond_the_budget_of_long_responses_are_shed_without_retries() {
     let mut simulation = Simulation::new();
     let mut queries = Vec::new();

@@ -58,7 +58,7 @@ impl GatewayHost {
             * LINK_BYTES_PER_PAYMENT
             * scenario.get_validator_count() as f64;
         Self {
-            machine: GatewayMachine::new(network, config, 1 << 16, seed),
+            machine: GatewayMachine::new(network, config, 1 << 16, |(_, tag)| Some(*tag), seed),
             processor: Resource::default(),
             link,
             link_bytes_per_s: total_bytes_per_s / scenario.gateway_count as f64,

@@ -1,6 +1,6 @@
 //! What a run achieved, and the limits that it must meet.
 
-use std::{fmt, ops::Range, time::Duration};
+use std::{fmt, iter, ops::Range, time::Duration};
 
 use super::{FloodMeasurements, Scenario, scenario::WARM_UP, source::Payment};
 
@@ -24,6 +24,8 @@ pub struct Measurements {
     pub vote_amplification: f64,
     /// From the end of an outage to the last arrival whose latency was not normal.
     pub recovery_time: Duration,
+    /// The highest latency, over the highest that serving the payments in the order of their arrival would give.
+    pub order_ratio: f64,
     /// For each second, the final payments and the highest latency of its arrivals.
     pub timeline: Vec<(usize, Duration)>,
     pub floods: Vec<FloodMeasurements>,
@@ -85,11 +87,16 @@ impl Measurements {
                 payments.iter().rfind(|payment| get_latency(payment) > normal_latency)?;
             last_late.arrival_time.checked_sub(outage.end)
         });
+        let ordered_latencies = (payments.iter().zip(final_times.iter().chain(iter::repeat(&end))))
+            .map(|(payment, final_time)| final_time.saturating_sub(payment.arrival_time));
+        let order_ratio = find_max_latency(Duration::ZERO, end)
+            .div_duration_f64(ordered_latencies.max().unwrap_or_default());
         let seconds =
             (0..end.as_secs()).map(|second| [second, second + 1].map(Duration::from_secs));
         Self {
             goodput_ratio: ratios.fold(f64::INFINITY, f64::min),
             vote_amplification,
+            order_ratio,
             floods,
             recovery_time: recovery_time.unwrap_or_default(),
             timeline: seconds
@@ -107,11 +114,18 @@ impl Measurements {
 
 impl fmt::Display for Measurements {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { goodput_ratio, vote_amplification, recovery_time, timeline, floods } = self;
+        let Self {
+            goodput_ratio,
+            vote_amplification,
+            recovery_time,
+            order_ratio,
+            timeline,
+            floods,
+        } = self;
         floods.iter().try_for_each(|flood| writeln!(formatter, "{flood:.2?}"))?;
         write!(
             formatter,
-            "goodput {:.1}%, vote amplification {vote_amplification:.3}, recovery {recovery_time:.1?}; final payments/highest latency in ms, by second:",
+            "goodput {:.1}%, vote amplification {vote_amplification:.3}, recovery {recovery_time:.1?}, order ratio {order_ratio:.2}; final payments/highest latency in ms, by second:",
             100.0 * goodput_ratio
         )?;
         timeline

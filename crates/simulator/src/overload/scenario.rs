@@ -68,6 +68,8 @@ pub enum Disturbance {
     RotatingSlowSet,
     /// The load starts at a tenth, and rises to its full rate in 2 s.
     LoadStep,
+    /// The load is five times as high for this long.
+    Burst(Duration),
 }
 
 #[derive(Clone, Debug)]
@@ -76,6 +78,8 @@ pub struct Scenario {
     /// One for each of f validators, beside 2f + 1 honest ones. The last of those is slow.
     pub behaviors: Vec<Behavior>,
     pub gateway_count: usize,
+    /// Each payment client's share of the load.
+    pub client_shares: Vec<f64>,
     pub round_trip: Duration,
     /// The offered payments, as a multiple of [`Self::get_capacity`].
     pub load_factor: f64,
@@ -95,6 +99,7 @@ impl Scenario {
             seed: 0,
             behaviors: behaviors.to_vec(),
             gateway_count: 3,
+            client_shares: vec![0.75, 0.25],
             round_trip: Duration::from_millis(2),
             load_factor,
             has_mixed_traffic: false,
@@ -142,7 +147,15 @@ impl Scenario {
     /// Returns the offered payments per second.
     pub fn get_rate(&self, time: Duration) -> f64 {
         let step = time.saturating_sub(DISTURBANCE_START).as_secs_f64().min(2.0) / 2.0;
-        let share = if self.disturbance == Disturbance::LoadStep { 0.1 + 0.9 * step } else { 1.0 };
+        let share = match self.disturbance {
+            Disturbance::LoadStep => 0.1 + 0.9 * step,
+            Disturbance::Burst(duration)
+                if (DISTURBANCE_START..DISTURBANCE_START + duration).contains(&time) =>
+            {
+                5.0
+            }
+            _ => 1.0,
+        };
         self.get_capacity() * self.load_factor * share
     }
 
@@ -154,7 +167,10 @@ impl Scenario {
             | Disturbance::NarrowLinks(duration) => {
                 Some(DISTURBANCE_START..DISTURBANCE_START + duration)
             }
-            Disturbance::None | Disturbance::RotatingSlowSet | Disturbance::LoadStep => None,
+            Disturbance::None
+            | Disturbance::RotatingSlowSet
+            | Disturbance::LoadStep
+            | Disturbance::Burst(_) => None,
         }
     }
 
@@ -167,6 +183,11 @@ impl Scenario {
     }
 
     pub fn get_duration(&self) -> Duration {
+        if let Disturbance::Burst(duration) = self.disturbance {
+            // The time in which the spare capacity drains the backlog, and a fifth more.
+            let busy_duration = duration.mul_f64(4.0 * self.load_factor / (1.0 - self.load_factor));
+            return DISTURBANCE_START + busy_duration.mul_f64(1.2);
+        }
         self.get_outage()
             .map_or(Duration::from_secs(12), |outage| outage.end + Duration::from_secs(14))
     }

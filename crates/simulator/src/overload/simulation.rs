@@ -100,8 +100,10 @@ pub fn run_scenario(scenario: &Scenario) -> Measurements {
 impl<'a> Simulation<'a> {
     fn new(scenario: &'a Scenario) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(scenario.seed);
-        let payment_count =
-            scenario.get_rate(Duration::MAX) * scenario.get_duration().as_secs_f64();
+        let final_rate = scenario.get_rate(Duration::MAX);
+        let payment_count: f64 = (0..=scenario.get_duration().as_secs())
+            .map(|second| scenario.get_rate(Duration::from_secs(second)).max(final_rate))
+            .sum();
         let payer_count = (1.1 * payment_count) as usize;
         let flood_account_count = 2 * scenario.floods.len() * FLOOD_ACCOUNT_COUNT;
         let balances = vec![INITIAL_BALANCE; payer_count + flood_account_count];
@@ -196,10 +198,13 @@ impl<'a> Simulation<'a> {
 
     fn submit_arrivals(&mut self, source: usize) {
         let Self { scenario, now, sources, random, .. } = self;
-        let mut builder = FrameBuilder::default();
-        for (tag, operation) in
+        let Some(unrouted) =
             sources.submit_arrivals(scenario, source, *now, ARRIVAL_INTERVAL, random)
-        {
+        else {
+            return;
+        };
+        let mut builder = FrameBuilder::default();
+        for (tag, operation) in unrouted {
             builder.push_operation(tag, &operation);
         }
         for frame in builder.take_frames() {

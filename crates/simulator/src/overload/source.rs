@@ -64,10 +64,9 @@ pub struct Sources {
 }
 
 impl Sources {
-    /// Two sources share the payments.
     pub fn new(scenario: &Scenario, network: &Arc<Network>, random: &mut ChaCha8Rng) -> Self {
         let mixed = MIXED_KINDS.into_iter().filter(|_| scenario.has_mixed_traffic);
-        let kinds = [(Kind::Payment, 0.75), (Kind::Payment, 0.25)].into_iter().chain(mixed);
+        let kinds = scenario.client_shares.iter().map(|share| (Kind::Payment, *share)).chain(mixed);
         let sources = kinds.map(|(kind, rate_ratio)| {
             let config = ClientConfig::new(Route::Gateways);
             let router = GatewayRouter::new(network.clone(), &config, random.random());
@@ -84,7 +83,7 @@ impl Sources {
     }
 
     /// Submits the arrivals of `interval` to the router of the source at `index`. Returns those of a
-    /// dishonest source instead, which sends each once and ignores the reply.
+    /// dishonest source instead, which sends each once and ignores the reply. Returns `None` without an arrival.
     pub fn submit_arrivals(
         &mut self,
         scenario: &Scenario,
@@ -92,7 +91,7 @@ impl Sources {
         now: Duration,
         interval: Duration,
         random: &mut ChaCha8Rng,
-    ) -> Vec<(u64, Operation)> {
+    ) -> Option<Vec<(u64, Operation)>> {
         let source = &mut self.sources[index];
         let kind = source.kind;
         let rate =
@@ -101,13 +100,16 @@ impl Sources {
             rate * source.rate_ratio * interval.as_secs_f64() * random.random_range(0.0..2.0);
         let count = source.due_count as usize;
         source.due_count = source.due_count.fract();
+        if count == 0 {
+            return None;
+        }
         let operations =
             (0..count).flat_map(|_| self.create_operations(kind, now, random)).collect();
         if !matches!(kind, Kind::Payment | Kind::Read) {
-            return operations;
+            return Some(operations);
         }
         self.sources[index].router.submit_operations(START_TIME + now, operations);
-        Vec::new()
+        Some(Vec::new())
     }
 
     /// Records the final payments, and resubmits the others as a wallet does. Returns whether it did.
