@@ -30,6 +30,9 @@ const NEW_OPERATION_GROWTH: f64 = 1.0;
 /// The growth for any other result. As many resends are shed in a saturated flow.
 const SLOW_GROWTH: f64 = 0.125;
 
+/// An operation moves to a backlog whose first is younger by this fraction of its age, counted in tags.
+const MIN_LEAD_DIVISOR: u64 = 16;
+
 /// A gateway has spare capacity while it returns this many results for each operation that it sheds.
 const RESULTS_PER_SHED: usize = 16;
 /// In results. Without any, it allows one shed per second.
@@ -95,7 +98,7 @@ pub struct Flow {
     result_time: Option<Duration>,
     /// The tag of the last result, and when its attempt was sent.
     last_result: (u64, Option<Duration>),
-    /// When a resend was last shed.
+    /// When a shed resend last reduced the window.
     shed_time: Option<Duration>,
     shed_budget: Budget,
     /// The operations that were assigned since the last result.
@@ -142,6 +145,22 @@ impl Flow {
         self.backlog.is_empty() && self.shed_budget.is_available(now)
     }
 
+    /// Returns whether the operation with `key` would be served sooner here than at a gateway whose oldest it is.
+    /// Gateways get unequal shares of slow validators, so their backlogs drain at different rates.
+    pub fn can_serve_sooner(
+        &self,
+        now: Duration,
+        (priority, tag): BacklogKey,
+        next_tag: u64,
+    ) -> bool {
+        let later_key = (priority, tag + next_tag.saturating_sub(tag) / MIN_LEAD_DIVISOR);
+        self.get_resend_time() <= now
+            && match self.backlog.first() {
+                None => self.has_spare_capacity(now),
+                Some(first) => self.window >= 1.0 && *first > later_key,
+            }
+    }
+
     pub fn record_assignment(&mut self, clock: ServiceClock) {
         self.assigned_count += 1;
         if self.assigned_count == MIN_STALL_OPERATIONS {
@@ -168,9 +187,9 @@ impl Flow {
         if self.shed_budget.is_available(now + MAX_SHED_DEBT) {
             self.shed_budget.withdraw_cost(now, RESULTS_PER_SHED);
         }
-        if is_paced {
+        if is_paced && self.window >= 1.0 {
             self.shed_time = Some(now);
-            self.window = (self.window - 1.0).max(0.0);
+            self.window -= 1.0;
         }
     }
 

@@ -333,8 +333,13 @@ impl GatewayRouter {
     }
 
     fn resend_backlogs(&mut self, timer: &mut Timer) {
-        for index in 0..self.set.gateways.len() {
-            for class in 0..CLASS_COUNT {
+        for class in 0..CLASS_COUNT {
+            // The oldest backlog has the first choice among the windows.
+            let mut first_keys = Vec::from_iter(self.set.gateways.iter().enumerate().filter_map(
+                |(index, gateway)| Some((*gateway.flows[class].backlog.first()?, index)),
+            ));
+            first_keys.sort_unstable();
+            for (_, index) in first_keys {
                 self.resend_backlog(timer, index, class);
             }
         }
@@ -348,7 +353,7 @@ impl GatewayRouter {
             self.set.gateways[index].flows[class].backlog.range(start..).next()
         {
             let open = self.operations.get_mut(&tag).expect("a backlog holds open tags");
-            if open.try_resend(timer.now, &mut self.set) {
+            if open.try_resend(timer.now, self.next_tag, &mut self.set) {
                 open.arm_timer(&mut self.timers);
             } else {
                 timer.arm_timeout(self.set.gateways[index].flows[class].get_resend_time());

@@ -95,6 +95,8 @@ pub struct OpenOperation {
     pub unsupported_gateways: BTreeSet<usize>,
     /// Since when the current gateway has been shedding it.
     shed_time: Option<Duration>,
+    /// The gateway whose backlog it has just left. It returns if it is shed, because that one has its time of arrival.
+    return_gateway: Option<usize>,
     /// Whether the latest attempt came from a backlog.
     is_paced: bool,
     /// Whether the comparison of latencies has chosen its first gateway.
@@ -124,6 +126,7 @@ impl OpenOperation {
             ignored_mask: 0,
             unsupported_gateways: BTreeSet::new(),
             shed_time: None,
+            return_gateway: None,
             is_paced: false,
             is_diverted: false,
             was_pending: false,
@@ -187,6 +190,7 @@ impl OpenOperation {
     fn assign_gateway(&mut self, gateway: usize, set: &mut GatewaySet) {
         self.detach_from_flow(set);
         (self.gateway, self.shed_time, self.was_pending) = (gateway, None, false);
+        self.return_gateway = None;
         let clock = set.service_clocks[get_class(&self.operation)];
         self.get_flow(set).record_assignment(clock);
     }
@@ -310,6 +314,12 @@ impl OpenOperation {
             // Results pace the resends, and a growing backoff would only lose the operation its turn.
             self.failure_count = 0;
         }
+        let class = get_class(&self.operation);
+        if let Some(gateway) = self.return_gateway
+            && set.gateways[gateway].get_health(class) == Health::Usable
+        {
+            self.assign_gateway(gateway, set);
+        }
         self.shed_time.get_or_insert(now);
         // Its time in the gateway's queue counts, because later operations can pass it only while it is away.
         self.start_backoff(send_time, set, rng);
@@ -333,19 +343,20 @@ impl OpenOperation {
     }
 
     /// Resends a backlogged operation, and returns false if no window admits it.
-    pub fn try_resend(&mut self, now: Duration, set: &mut GatewaySet) -> bool {
+    pub fn try_resend(&mut self, now: Duration, next_tag: u64, set: &mut GatewaySet) -> bool {
         let (address, class) = (&self.address, get_class(&self.operation));
         let shed_duration = now.saturating_sub(self.shed_time.unwrap_or(now));
-        let has_spare_capacity = |_, gateway: &Gateway| {
+        let is_sooner = |_, gateway: &Gateway| {
             let steps = if gateway.is_connected() { 0 } else { HANDSHAKE_BACKOFF_STEPS };
-            gateway.flows[class].backlog.is_empty()
-                && gateway.flows[class].get_resend_time() <= now
+            gateway.flows[class].can_serve_sooner(now, self.get_backlog_key(), next_tag)
                 && gateway.get_health(class) == Health::Usable
                 && shed_duration >= OVERFLOW_BACKOFF.get_delay(self.move_count + steps)
         };
-        match set.select_gateway(address, class, Some(self.gateway), has_spare_capacity) {
+        match set.select_gateway(address, class, Some(self.gateway), is_sooner) {
             Some(gateway) => {
+                let previous = self.gateway;
                 self.assign_gateway(gateway, set);
+                self.return_gateway = Some(previous);
                 self.move_count += 1;
             }
             None if self.get_flow(set).get_resend_time() > now => return false,

@@ -38,6 +38,10 @@ impl<I> ClientQueue<I> {
         }
     }
 
+    pub fn has_resent(&self) -> bool {
+        !self.inserted.is_empty()
+    }
+
     pub fn pop_first(&mut self) -> Option<Entry<I>> {
         let inserted_key = self.inserted.first_key_value().map(|(key, _)| *key);
         (self.appended.pop_front_if(|first| inserted_key.is_none_or(|key| first.key < key)))

@@ -15,6 +15,9 @@ use super::{
     round_robin::RoundRobin,
 };
 
+/// A client has a backlog for this long after one of its resends is served.
+const BACKLOG_DURATION: Duration = Duration::from_secs(1);
+
 /// What determines when an item is served.
 #[derive(Clone, Copy)]
 pub struct Position {
@@ -106,10 +109,17 @@ impl<I> FairQueue<I> {
             turn_limit = limit.saturating_sub(initial_cost - self.total_cost);
         }
         let Self { sources, resent, service_times, .. } = self;
-        self.total_cost -= sources.serve_flows(turn_limit, |clients, limit| {
-            clients.serve_flows(limit, |queue, limit| {
+        self.total_cost -= sources.serve_flows(turn_limit, |_, clients, limit| {
+            clients.serve_flows(limit, |key, queue, limit| {
+                // New items would pass a client's backlog, so they get a turn of one item.
+                let has_backlog = limit < usize::MAX
+                    && (queue.has_resent()
+                        || service_times
+                            .get(&key)
+                            .is_some_and(|time| now < *time + BACKLOG_DURATION));
                 let mut cost = 0;
                 while cost < limit
+                    && (!has_backlog || cost == 0 || queue.has_resent())
                     && let Some(entry) = queue.pop_first()
                 {
                     if let Some(client) = remove_from_index(resent, &entry) {

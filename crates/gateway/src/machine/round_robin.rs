@@ -65,11 +65,11 @@ impl<Q: Default> RoundRobin<Q> {
     }
 
     /// Serves flows until their cost reaches `limit`, and returns that cost. `serve_queue` does the same for
-    /// one queue. If everything fits, pass `usize::MAX`, which keeps each flow's items together.
+    /// one queue, and ends its turn by serving less. If everything fits, pass `usize::MAX`, which keeps each flow's items together.
     pub fn serve_flows(
         &mut self,
         limit: usize,
-        mut serve_queue: impl FnMut(&mut Q, usize) -> usize,
+        mut serve_queue: impl FnMut(u64, &mut Q, usize) -> usize,
     ) -> usize {
         let mut served_cost = 0;
         while served_cost < limit && !self.flows.is_empty() {
@@ -84,10 +84,10 @@ impl<Q: Default> RoundRobin<Q> {
                 usize::MAX => limit,
                 _ => (limit - served_cost).min(flow.deficit.max(0) as usize),
             };
-            let cost = serve_queue(&mut flow.queue, turn_limit);
+            let cost = serve_queue(key, &mut flow.queue, turn_limit);
             served_cost += cost;
             flow.cost -= cost;
-            flow.deficit -= cost as isize;
+            flow.deficit = if cost < turn_limit { 0 } else { flow.deficit - cost as isize };
             if flow.cost == 0 || flow.deficit <= 0 {
                 if self.is_first_turn {
                     self.first_turns.pop();
