@@ -135,7 +135,8 @@ pub fn check_stream(input: &[u8]) {
     if let Some(operations) = decode_canonical_frame::<TaggedOperation>(input) {
         let (operation_count, now) = (operations.len(), Duration::from_secs(1));
         let config = DriverConfig { cached_outputs: 0, ..Default::default() };
-        let mut machine = GatewayMachine::new(TEST.network.clone(), config, 1 << 16, 0);
+        let mut machine =
+            GatewayMachine::new(TEST.network.clone(), config, 1 << 16, |tag| Some(*tag), 0);
         limit_work(input.len(), || machine.submit_operations(now, ClientId(0), operations.clone()));
         let verify = || verify_operations(&TEST.network, Default::default(), operations);
         let (valid, invalid) = limit_work(input.len(), verify);
