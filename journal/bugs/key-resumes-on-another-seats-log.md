@@ -20,6 +20,11 @@ It ignores the incarnation in that watermark, which belongs to the other seat's 
 
 **What is left.** Files of 0.5.0 and before have no evidence of their seat. An exchange in the same restart as the upgrade is noticed only through attestations, as before.
 
+No check can do better. Let seats 1 and 2 each have voted once, at the same log position, for different transfers, and let the clients keep those votes. A log of 0.5.0 stores a lock without a signature or a seat,
+and no peer has either vote. The run in which the keys are exchanged then gives seat 1 the same files and attestations as the run in which it has voted for the other transfer. A check must accept the second, and so accepts the first.
+Only a recovery at every upgrade would fence the votes. That needs q other active validators, so an upgrade would stop with f down, and could not end if several seats restarted together.
+The key file's change time shows an exchange only by chance: a mounted secret is new at each start.
+
 **Tests.** `crates/validator/tests/validator/owner.rs`. The simulator now starts a validator on another seat's disks, and fails within 100 seeds without the check.
 
 **Cost.** Nine bytes in a block that each commit writes anyway. The format version rises to 4, so release 0.5.0 refuses the files after one start.

@@ -7,6 +7,9 @@
 //! A new holder starts with an empty disk and recovers, or succeeds another holder on that one's log. A successor
 //! needs only q - 1 attestations, so any number of seats can rotate their keys at once.
 //!
+//! A successor whose volume is not mounted has only the watermark. It starts a recovery, and resumes on the log if
+//! that returns first.
+//!
 //! A disk loss is followed by an incarnation above all earlier ones of that key, which the model of the
 //! crate root establishes.
 
@@ -43,12 +46,14 @@ pub enum Rule {
     LaterIncarnationEndsSuccession,
     /// A report carries the key changes, and a holder that learns of a later key abandons its recovery.
     LaterKeyEndsRecovery,
+    /// A successor without its log collects its attestations before its announcement hides a later incarnation.
+    AttestBeforeAnnouncement,
 }
 
 /// The bounds of one check.
 #[derive(Clone, Copy, Debug)]
 pub struct KeyChangeModel {
-    /// Disk losses of any process, in total. It is below 15.
+    /// Disk losses and absent volumes of any process, in total. It is below 15.
     pub max_loss_count: u8,
     /// Remove this rule from the protocol.
     pub removed_rule: Option<Rule>,
@@ -61,6 +66,10 @@ pub enum Action {
     Start { process: usize },
     /// `predecessor` stops, and the new holder `process` starts on its log.
     Succeed { process: usize, predecessor: usize },
+    /// The volume of a successor is absent before its first attestation.
+    Unmount { process: usize },
+    /// That volume returns before the recovery has completed.
+    Mount { process: usize },
     /// `attester` stores the key change of the successor `process`, and attests to its view.
     Attest { process: usize, attester: usize },
     /// `process` loses its disk, and announces its next incarnation.
@@ -83,6 +92,8 @@ struct Process {
     reports: Option<MessageSet>,
     locks: [bool; 2],
     view: View,
+    /// The locks and the view of a log that can still return.
+    absent_log: Option<([bool; 2], View)>,
 }
 
 /// A state of the whole system.
@@ -146,7 +157,9 @@ impl KeyChangeModel {
         let own = &mut state.processes[process];
         own.is_checking = false;
         if view.0[0] > own.view.0[0] && self.has_rule(Rule::LaterIncarnationEndsSuccession) {
-            own.reports = Some(MessageSet::default());
+            (own.reports, own.absent_log) = (Some(MessageSet::default()), None);
+            own.view.record_incarnation(0, first.max(own.view.0[0] + 1));
+        } else if own.absent_log.is_some() {
             own.view.record_incarnation(0, first);
         } else {
             own.view.merge_view(view);
@@ -174,6 +187,13 @@ impl Model for KeyChangeModel {
             } else if own.is_stopped {
                 continue;
             } else if own.is_checking {
+                let has_announced = own.view.0[0] >= self.get_version(process) * COUNTS_PER_VERSION;
+                if own.absent_log.is_none()
+                    && !has_announced
+                    && state.loss_count < self.max_loss_count
+                {
+                    actions.push(Action::Unmount { process });
+                }
                 let attesters =
                     (1..FIRST_NEW_HOLDER).filter(|index| state.processes[*index].is_active());
                 actions.extend(attesters.map(|attester| Action::Attest { process, attester }));
@@ -182,6 +202,7 @@ impl Model for KeyChangeModel {
             if state.loss_count < self.max_loss_count {
                 actions.push(Action::LoseDisk { process });
             }
+            actions.extend(own.absent_log.map(|_| Action::Mount { process }));
             if let Some(reports) = own.reports {
                 for (reporter, other) in state.processes.iter().enumerate() {
                     if other.is_active()
@@ -231,6 +252,33 @@ impl Model for KeyChangeModel {
                 state.processes[predecessor] =
                     Process { is_started: true, is_stopped: true, ..Process::default() };
             }
+            Action::Unmount { process } => {
+                let Process { locks, view, .. } = previous.processes[process];
+                let is_checking = self.has_rule(Rule::AttestBeforeAnnouncement);
+                let incarnation = if is_checking {
+                    view.0[0]
+                } else {
+                    self.choose_first_incarnation(previous, process)
+                };
+                let empty = restart(process, incarnation, Some(MessageSet::default()));
+                state.processes[process] =
+                    Process { is_checking, absent_log: Some((locks, view)), ..empty };
+                state.loss_count += 1;
+            }
+            Action::Mount { process } => {
+                let own = &mut state.processes[process];
+                let (locks, mut view) = own.absent_log.take()?;
+                view.record_incarnation(0, own.view.0[0]);
+                let known_version = self.get_version(process);
+                *own = Process {
+                    is_checking: true,
+                    reports: None,
+                    known_version,
+                    locks,
+                    view,
+                    ..*own
+                };
+            }
             Action::Attest { process, attester } => {
                 self.apply_attestation(&mut state, process, attester)
             }
@@ -252,6 +300,7 @@ impl Model for KeyChangeModel {
                     && self.has_rule(Rule::LaterKeyEndsRecovery);
                 own.reports.as_mut()?.add_message(SEATS[reporter], view);
                 own.reports.take_if(|reports| reports.count_signers() == HONEST_QUORUM);
+                own.absent_log = own.absent_log.filter(|_| own.reports.is_some());
             }
             Action::Vote { process, transfer } => {
                 state.processes[process].locks[transfer] = true;

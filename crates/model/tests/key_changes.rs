@@ -16,6 +16,7 @@ fn all_rules_suffice_and_each_is_needed() {
     };
     assert!(check_model(2, None).is_success());
     for rule in Rule::value_variants() {
-        assert!(check_model(0, Some(*rule)).counterexample.is_some(), "{rule:?}");
+        let loss_count = u8::from(*rule == Rule::AttestBeforeAnnouncement);
+        assert!(check_model(loss_count, Some(*rule)).counterexample.is_some(), "{rule:?}");
     }
 }

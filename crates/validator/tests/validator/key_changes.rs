@@ -183,22 +183,45 @@ fn successor_recovers_on_a_log_that_lacks_an_attested_vote() {
     assert_eq!(cluster.get_phase(0), Phase::Recovering);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a new key's recovery must complete")]
-fn known_issue_log_does_not_return_after_a_new_key_has_announced_a_recovery() {
-    let mut cluster = start_cluster();
-    rotate_key(&mut cluster, 0, &[1, 2]);
+/// Starts the new key of seat 0 without its data and its archives, and restarts it with those once it has announced a recovery.
+fn announce_without_volume(cluster: &mut Cluster) {
     let images = cluster.save_images(0);
     cluster.wipe_node(0);
+    cluster.deliver_key_attestations(0, &[1, 2]);
     cluster.deliver_attestations(0, &[1, 2]);
+    cluster.forge_confirmations(0);
     cluster.deliver_reports(0, &[1]);
+    assert_eq!(cluster.get_phase(0), Phase::Recovering);
     cluster.nodes[0].stop();
     cluster.load_images(0, &images[..2]);
     cluster.nodes[0].start();
     assert_eq!(cluster.get_phase(0), Phase::Checking);
     cluster.deliver_key_attestations(0, &[1]);
-    let phase = cluster.get_phase(0);
-    assert_eq!(phase, Phase::Active, "known issue: a new key's recovery must complete");
+}
+
+#[test]
+fn log_returns_after_a_new_key_has_announced_a_recovery() {
+    let mut cluster = start_cluster();
+    let [first, second] = cluster.sign_equivocation();
+    cluster.collect_votes(&[0], &first);
+    let version = rotate_key(&mut cluster, 0, &[1, 2]);
+    announce_without_volume(&mut cluster);
+    let status = cluster.get_status(0);
+    assert_eq!((status.phase, status.incarnation), (Phase::Active, Incarnation::new(version, 1)));
+    assert_eq!(cluster.request_vote(0, &second), None);
+    assert_eq!(cluster.wipe_and_recover(0, &[1, 2]), Incarnation::new(version, 3));
+}
+
+#[test]
+fn announcement_of_a_new_key_hides_no_host_that_has_superseded_its_absent_log() {
+    let mut cluster = start_cluster();
+    let images = cluster.save_images(0);
+    cluster.replace_host(0);
+    cluster.recover_node(0, &[1, 2]);
+    cluster.load_images(0, &images);
+    rotate_key(&mut cluster, 0, &[1, 2]);
+    announce_without_volume(&mut cluster);
+    assert_eq!(cluster.get_phase(0), Phase::Recovering);
 }
 
 #[test]

@@ -15,7 +15,8 @@
 //! explains the numbers.
 //!
 //! A new key's incarnations exceed all those of the seat's earlier keys. It takes the first path only on the intact
-//! log of one of those, with the attestations of [`succession`].
+//! log of one of those, with the attestations of [`succession`]. With only the watermark of that log, it collects
+//! those attestations before it recovers, so that the log can return.
 //!
 //! The watermark names the lost log until the recovery completes. If that log returns before then,
 //! it takes the first path, on which the announcements of the abandoned recovery are expected.
@@ -65,7 +66,7 @@ enum Stage {
     Active,
     /// The start-up check, or the start of a recovery if the incarnation table says so.
     Attesting(AttestationRound),
-    /// The start-up check of a new key.
+    /// The start-up check of a new key, or what precedes its recovery beside an earlier key's watermark.
     Succeeding {
         challenge: Challenge,
         attesters: Confirmations,
@@ -126,9 +127,15 @@ impl Recovery {
             tracing::info!(%own_key, "the key is new; recovering the locks of its seat");
             ledger.set_recovering(true);
         }
-        let range_version = if is_successor { logged_version } else { own_key.version };
-        let recorded =
-            recorded_incarnation.filter(|recorded| recorded.get_key_version() == range_version);
+        let awaits_log = !is_new_key
+            && logged_version < own_key.version
+            && log_owner.zip(recorded_incarnation).is_some_and(|(owner, recorded)| {
+                owner.version < own_key.version && recorded.get_key_version() == owner.version
+            });
+        let recorded = recorded_incarnation.filter(|recorded| {
+            let version = recorded.get_key_version();
+            version == own_key.version || awaits_log || (is_successor && version == logged_version)
+        });
         let mut recovery = Self {
             stage: Stage::Active,
             own_key,
@@ -140,7 +147,7 @@ impl Recovery {
             archives,
             pages: PageQueue::default(),
         };
-        if is_successor {
+        if is_successor || awaits_log {
             let (challenge, attesters) = (create_challenge(context), Confirmations::default());
             recovery.stage = Stage::Succeeding { challenge, attesters };
         } else {
@@ -334,6 +341,7 @@ impl Recovery {
 
     /// Starts the start-up check, or an attempt to recover if the incarnation table says so.
     fn start_attempt(&mut self, context: &mut Context) {
+        self.range.recorded.take_if(|recorded| recorded.get_key_version() != self.own_key.version);
         let round = AttestationRound::start(context.now, context.signer.index, &mut context.rng);
         self.stage = Stage::Attesting(round);
         if context.ledger.get_incarnations().is_recovering() && self.applied.is_none() {

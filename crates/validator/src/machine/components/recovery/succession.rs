@@ -5,6 +5,9 @@
 //! validators that store its key change. A recovery of an earlier key has an honest reporter among them. If that
 //! has reported first, its attestation shows the announcement. Otherwise its report has the key change, which
 //! ends that recovery. The model's `key_changes.rs` is the specification.
+//!
+//! Without that log, the watermark has the incarnation to compare. The check then precedes the recovery, whose
+//! announcements would hide a later one, and gives the watermark the first range of the new key.
 
 use quorumpay_protocol::{
     Incarnation, Signed,
@@ -55,12 +58,13 @@ impl Recovery {
         let Stage::Succeeding { challenge, .. } = &self.stage else { return };
         if attester == challenge.subject
             || !signed.verify(committee, challenge)
-            || self.get_phase(&context.ledger) != Phase::Checking
+            || !matches!(self.get_phase(&context.ledger), Phase::Checking | Phase::Recovering)
         {
             return;
         }
         let KeyAttestation { phase, key_version, latest_vote, announcements } = signed.body;
-        self.check_attested_vote(context, latest_vote);
+        let is_recovering = context.ledger.get_incarnations().is_recovering();
+        self.check_attested_vote(context, latest_vote.filter(|_| !is_recovering));
         let view = build_view(&announcements);
         for announcement in announcements {
             if !context.ledger.get_incarnations().is_new(&announcement) {
@@ -76,8 +80,12 @@ impl Recovery {
         }
         if attesters.count_compatible(context) >= committee.get_quorum() - 1 {
             // Every recovery of this key announces a higher count, and so fences this log.
-            self.range.recorded = Some(Incarnation::new(self.own_key.version, 0));
-            self.become_active(context);
+            self.range.recorded =
+                self.range.recorded.max(Some(Incarnation::new(self.own_key.version, 0)));
+            match is_recovering {
+                true => self.start_attempt(context),
+                false => self.become_active(context),
+            }
         }
     }
 }
