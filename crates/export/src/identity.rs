@@ -3,7 +3,6 @@
 
 use anyhow::{Context, Result, ensure};
 use quorumpay_protocol::{ArchivePosition, StoreId, StoreVersion};
-use quorumpay_service::read_unix_time;
 use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
 
 use crate::{
@@ -34,11 +33,12 @@ pub async fn initialize_store(config: &Config, is_adoption: bool) -> Result<()> 
         !exists || is_adoption,
         "{location} already has an export; add `--adopt` if it precedes release 0.5.0, or replaces another"
     );
+    let watermark = locate_watermark(config);
     let id = match has_identity {
-        true => StoreId::new_adopted(rand::random(), read_unix_time()),
+        true => watermark.create_adopted_id(load_version(&objects).await.ok().map(|old| old.id)),
         false => StoreId::new(rand::random()),
     };
-    save_version(&objects, &locate_watermark(config), StoreVersion::new(id)).await
+    save_version(&objects, &watermark, StoreVersion::new(id)).await
 }
 
 pub(crate) fn locate_watermark(config: &Config) -> StoreWatermark {

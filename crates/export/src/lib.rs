@@ -13,6 +13,7 @@ mod identity;
 mod records;
 mod segment;
 mod server;
+mod skipped;
 mod source;
 mod store;
 mod verify;

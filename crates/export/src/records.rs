@@ -22,11 +22,12 @@ use crate::{
     },
     identity::{acknowledge_records, load_version},
     segment::Segment,
+    skipped::{SkippedRecord, load_skipped_records, save_skipped_records},
 };
 
 /// The pause at the end of the archive.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// How long the validator's relay gets to repair an unreadable record from other validators.
+/// How long later records wait for the validator's relay to repair an unreadable one from other validators.
 const REPAIR_TIMEOUT: Duration = Duration::from_mins(10);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -66,13 +67,30 @@ pub(crate) async fn export_records(
             health.record_success(SegmentUpload);
         }
     }
-    let (sender, mut segments) = mpsc::channel::<Segment>(1);
+    let mut stored_skipped =
+        health.watch_step(RecordDownload, load_skipped_records(&store.objects)).await?;
+    let mut skipped = stored_skipped.clone();
+    skipped.retain(|record| record.start.position < start.position);
+    let (sender, mut segments) = mpsc::channel::<(Segment, Vec<SkippedRecord>)>(1);
     let upload_segments = async {
         loop {
-            let segment = segments.recv().await.expect("`collector` outlives this future");
+            let (segment, skipped) =
+                segments.recv().await.expect("`collector` outlives this future");
             let (end, record_count) = (segment.header.compute_end(), segment.records.len());
             health.watch_step(SegmentUpload, store.check_segment(previous_number)).await?;
-            let creation = store.create_segment(*next_number, segment);
+            // A record is listed before a segment passes it, and until a segment has it.
+            let creation = async {
+                if skipped.iter().any(|record| !stored_skipped.contains(record)) {
+                    save_skipped_records(&store.objects, &skipped).await?;
+                    stored_skipped.clone_from(&skipped);
+                }
+                store.create_segment(*next_number, segment).await?;
+                if skipped != stored_skipped {
+                    save_skipped_records(&store.objects, &skipped).await?;
+                    stored_skipped = skipped;
+                }
+                anyhow::Ok(())
+            };
             health.watch_step(SegmentUpload, creation).await?;
             previous_number = Some(*next_number);
             *next_number += 1;
@@ -99,6 +117,8 @@ pub(crate) async fn export_records(
         omitted,
         segment,
         deadline: None,
+        skipped,
+        retry_time: Instant::now(),
     };
     tokio::select! {
         result = collector.collect_segments() => result,
@@ -110,7 +130,8 @@ struct Collector<'a> {
     source: &'a Source,
     health: &'a Health,
     interval: Duration,
-    sender: mpsc::Sender<Segment>,
+    /// Takes each segment with the skipped records before its end that it lacks.
+    sender: mpsc::Sender<(Segment, Vec<SkippedRecord>)>,
     /// The end of `segment`.
     cursor: ArchiveCursor,
     /// The last omission that a segment states.
@@ -118,11 +139,18 @@ struct Collector<'a> {
     segment: Segment,
     /// When `segment` is sealed, if it has a record or states a new omission.
     deadline: Option<Instant>,
+    skipped: Vec<SkippedRecord>,
+    /// When those are requested again.
+    retry_time: Instant,
 }
 
 impl Collector<'_> {
     async fn collect_segments(&mut self) -> Result<Infallible> {
         loop {
+            if Instant::now() >= self.retry_time {
+                self.health.watch_step(RecordDownload, self.export_repaired_records()).await?;
+                self.retry_time = Instant::now() + REPAIR_POLL_INTERVAL;
+            }
             let list = self.health.watch_step(RecordDownload, self.list_records()).await?;
             let mut ids = &list.ids[..];
             loop {
@@ -136,6 +164,7 @@ impl Collector<'_> {
                 let Some(first_id) = ids.first() else { break };
                 let Some(records) = self.fetch_records(ids).await? else {
                     self.report_discontinuity("cannot read a record");
+                    self.skipped.push(SkippedRecord { start: self.cursor, id: *first_id });
                     self.cursor.advance(first_id);
                     self.seal_segment().await;
                     self.start_deadline();
@@ -156,6 +185,29 @@ impl Collector<'_> {
                 sleep(POLL_INTERVAL).await;
             }
         }
+    }
+
+    /// Queues a segment for each skipped record that is now readable, and then one that returns to the cursor.
+    async fn export_repaired_records(&mut self) -> Result<()> {
+        for record @ SkippedRecord { start, id } in self.skipped.clone() {
+            let is_listed = self.source.list_records(start.position, 0).await?.start == start;
+            if is_listed {
+                let records = match self.source.fetch_records(start.position, &[id]).await {
+                    Err(error) if error.downcast_ref() == Some(&Rejection::Unreadable) => continue,
+                    result => result?,
+                };
+                self.seal_segment().await;
+                let mut segment = Segment::new(*self.source.network.get_id(), start);
+                (segment.header.ids, segment.records) = (vec![id], records);
+                self.skipped.retain(|other| *other != record);
+                self.sender.send((segment, self.skipped.clone())).await.ok();
+                self.start_deadline();
+                self.seal_segment().await;
+            } else {
+                self.skipped.retain(|other| *other != record);
+            }
+        }
+        Ok(())
     }
 
     /// Returns the next ids, up to the next discontinuity, and starts a new segment after one.
@@ -202,7 +254,7 @@ impl Collector<'_> {
         Ok(low)
     }
 
-    /// Returns the records of a nonempty prefix of `ids`, or `None` if the first is beyond repair.
+    /// Returns the records of a nonempty prefix of `ids`, or `None` if the first is not repaired in time.
     async fn fetch_records(&mut self, mut ids: &[RecordId]) -> Result<Option<Vec<EncodedRecord>>> {
         let deadline = Instant::now() + REPAIR_TIMEOUT;
         loop {
@@ -231,7 +283,7 @@ impl Collector<'_> {
         let next = Segment::new(*self.source.network.get_id(), self.cursor);
         let sealed = mem::replace(&mut self.segment, next);
         if self.deadline.take().is_some() {
-            self.sender.send(sealed).await.ok();
+            self.sender.send((sealed, self.skipped.clone())).await.ok();
         }
     }
 

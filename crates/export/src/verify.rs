@@ -28,6 +28,9 @@ pub struct Discontinuity {
     pub start: u64,
     /// The end of the segment if it may span an installation, and otherwise `start`.
     pub end: u64,
+    /// The cursors at `previous_end` and `start`.
+    #[serde(skip)]
+    cursors: [ArchiveCursor; 2],
 }
 
 /// Reads every object of `config.store`, and fails at the first invalid one.
@@ -42,6 +45,22 @@ pub fn verify_export(config: &Config) -> Result<ExportSummary> {
         while let numbers @ [.., last] = &store.list_segments(next_number).await?[..] {
             for &segment_number in numbers {
                 let (header, records) = store.read_segment(segment_number).await?;
+                summary.segment_count += 1;
+                summary.record_count += records.len() as u64;
+                summary.transfer_count += records.iter().map(|r| r.ids.len() as u64).sum::<u64>();
+                // The segment of a repaired record fills its discontinuity.
+                let is_filled = |each: &Discontinuity| {
+                    each.cursors == [header.start, header.compute_end()] && each.end == each.start
+                };
+                if let Some(index) = summary
+                    .discontinuities
+                    .iter()
+                    .position(is_filled)
+                    .filter(|_| records.len() == 1)
+                {
+                    summary.discontinuities.remove(index);
+                    continue;
+                }
                 let has_omission = header.omitted != CheckpointRank::ZERO;
                 let is_discontinuous =
                     header.start != end || (has_omission && header.omitted != listed_omission);
@@ -51,6 +70,7 @@ pub fn verify_export(config: &Config) -> Result<ExportSummary> {
                     previous_end: end.position.0,
                     start,
                     end: start,
+                    cursors: [end, header.start],
                 }));
                 if let Some(last) = summary.discontinuities.last_mut().filter(|_| has_omission) {
                     last.end = header.compute_end().position.0;
@@ -59,9 +79,6 @@ pub fn verify_export(config: &Config) -> Result<ExportSummary> {
                 listed_omission =
                     if records.is_empty() { header.omitted } else { CheckpointRank::ZERO };
                 end = header.compute_end();
-                summary.segment_count += 1;
-                summary.record_count += records.len() as u64;
-                summary.transfer_count += records.iter().map(|r| r.ids.len() as u64).sum::<u64>();
             }
             next_number = last + 1;
         }

@@ -3,10 +3,14 @@
 //! A validator without a binding accepts any store, and cannot tell an earlier one under a mount point from
 //! the real one. The key's directory stays while that volume is absent.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
-use quorumpay_protocol::StoreVersion;
+use quorumpay_protocol::{StoreId, StoreVersion};
+use quorumpay_service::read_unix_time;
 use quorumpay_storage::{Magic, OsDisk, decode_envelope, encode_envelope, read_file, replace_file};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -44,6 +48,18 @@ impl StoreWatermark {
         matches!(self.load_version(), Ok(None))
     }
 
+    /// Returns the id with which a store replaces its `old_id` and the named store, even if the clock of their
+    /// adoption was ahead.
+    pub fn create_adopted_id(&self, old_id: Option<StoreId>) -> StoreId {
+        let named_id = self.load_version().ok().flatten().map(|version| version.id);
+        let times_ms =
+            old_id.into_iter().chain(named_id).map(|id| id.adoption_time_ms.saturating_add(1));
+        StoreId::new_adopted(
+            rand::random(),
+            times_ms.map(Duration::from_millis).fold(read_unix_time(), Duration::max),
+        )
+    }
+
     /// Fails if the store with `version` is another one, or an outdated copy.
     pub fn check_version(&self, version: StoreVersion) -> Result<()> {
         let check = || {
@@ -74,5 +90,20 @@ impl StoreWatermark {
             }
             Ok(()) => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn adoption_replaces_one_whose_clock_was_ahead() {
+        let directory = tempfile::tempdir().unwrap();
+        let watermark = StoreWatermark::new(&directory.path().join("key"), Path::new("store"));
+        let ahead = StoreVersion::new(StoreId::new_adopted([0; 16], 2 * read_unix_time()));
+        assert!(StoreVersion::new(watermark.create_adopted_id(Some(ahead.id))).can_follow(ahead));
+        watermark.save_version(ahead).unwrap();
+        assert!(StoreVersion::new(watermark.create_adopted_id(None)).can_follow(ahead));
     }
 }

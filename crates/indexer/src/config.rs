@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use quorumpay_export::StoreConfig;
+use quorumpay_export::{StoreConfig, StoreWatermark};
 use quorumpay_http::{HttpConfig, redact_url};
 use quorumpay_protocol::{Committee, Network, Partition, ValidatorIndex};
 use quorumpay_service::{AdminConfig, ConfigError, LogConfig, load_config, resolve_path};
@@ -128,6 +128,10 @@ impl Config {
         };
         let accounts = accounts.iter().map(parse_address).collect::<Result<_, _>>()?;
         Ok(AccountFilter { accounts: Some(accounts), ..filter })
+    }
+
+    pub(crate) fn locate_watermark(&self) -> StoreWatermark {
+        StoreWatermark::new(&self.key, &self.data_directory)
     }
 
     pub(crate) fn get_retention(&self) -> Option<Duration> {

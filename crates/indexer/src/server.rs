@@ -4,7 +4,7 @@ use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use quorumpay_client::{DelegateCredential, KeyFollower};
-use quorumpay_export::{ObjectStore, StoreWatermark};
+use quorumpay_export::ObjectStore;
 use quorumpay_http::HttpListener;
 use quorumpay_protocol::{Network, ValidatorIndex};
 use quorumpay_service::{
@@ -78,11 +78,7 @@ pub fn initialize_store(
 ) -> anyhow::Result<()> {
     let mode = if is_adoption { OpenMode::Adopt } else { OpenMode::Create };
     let store = open_store(config, network, mode)?;
-    locate_watermark(config).save_version(store.get_log().load_store_version(None)?)
-}
-
-fn locate_watermark(config: &Config) -> StoreWatermark {
-    StoreWatermark::new(&config.key, &config.data_directory)
+    config.locate_watermark().save_version(store.get_log().load_store_version(None)?)
 }
 
 fn open_store(config: &Config, network: &Network, mode: OpenMode) -> anyhow::Result<HistoryStore> {
@@ -113,7 +109,7 @@ impl Indexer {
         let validators = config.list_sources(network.get_committee())?;
         let access = AccessPolicy::load(config, *network.get_id())?;
         let mut store = open_store(config, &network, OpenMode::Run)?;
-        let watermark = locate_watermark(config);
+        let watermark = config.locate_watermark();
         match watermark.check_version(store.get_log().load_store_version(None)?) {
             Ok(()) if watermark.is_absent() => {}
             Ok(()) => advance_watermark(&store, &watermark)?,
@@ -200,7 +196,7 @@ fn start_tasks(
         tasks.spawn(export.clone().run());
     }
     if !sources.store.is_outdated {
-        tasks.spawn(maintain_watermark(sources.store.clone(), locate_watermark(config)));
+        tasks.spawn(maintain_watermark(sources.store.clone(), config.locate_watermark()));
     }
     tasks.spawn(maintain_log(sources.store.clone()));
     tasks.spawn(sources.clone().monitor_readiness());

@@ -63,7 +63,7 @@ fn describe_summary(summary: &ExportSummary) -> String {
     let mut text = format!(
         "verified {transfer_count} transfers in {segment_count} segments, and {checkpoint_count} checkpoints"
     );
-    for Discontinuity { segment_number, previous_end, start, end } in &summary.discontinuities {
+    for Discontinuity { segment_number, previous_end, start, end, .. } in &summary.discontinuities {
         write!(
             text,
             "\nrecords may be missing at segment {segment_number}: the previous one ends at archive \

@@ -2,9 +2,9 @@
 //! mount point is no store.
 
 use quorumpay_protocol::{Partition, StoreId, StoreVersion, ValidatorIndex};
-use quorumpay_service::read_unix_time;
 
 use super::{Result, StoreError, log::RecordLog};
+use crate::Config;
 
 const ID_KEY: &str = "store_id";
 /// The version that the watermark beside the key follows.
@@ -48,14 +48,14 @@ impl RecordLog {
         self.load_metadata(PARTITION_KEY)
     }
 
-    /// Replaces `old_id`. `has_parquet` tells whether the configuration has a Parquet location.
-    pub(super) fn assign_store_id(&self, old_id: Option<StoreId>, has_parquet: bool) -> Result<()> {
+    /// Replaces `old_id`.
+    pub(super) fn assign_store_id(&self, old_id: Option<StoreId>, config: &Config) -> Result<()> {
         let id = match old_id {
-            Some(_) => StoreId::new_adopted(rand::random(), read_unix_time()),
+            Some(_) => config.locate_watermark().create_adopted_id(old_id),
             None => StoreId::new(rand::random()),
         };
         let has_expired = self.lock_start().get_record_count() > 0;
-        self.save_has_parquet(old_id.is_none() && has_parquet && has_expired)?;
+        self.save_has_parquet(old_id.is_none() && config.parquet.is_some() && has_expired)?;
         self.save_metadata(ID_KEY, &Some(id))
     }
 

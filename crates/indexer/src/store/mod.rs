@@ -29,6 +29,7 @@ mod position;
 mod progress_marks;
 mod queries;
 mod query_pool;
+mod row_index;
 mod search;
 mod sessions;
 mod stream;

@@ -72,7 +72,7 @@ impl HistoryStore {
         [&log_path, &index_path].into_iter().try_for_each(|path| delete_database(path))?;
         let store = Self::from_log(config, filter, log, index_disk, Some(lock))?;
         if mode != OpenMode::Run {
-            store.log.assign_store_id(old_id, config.parquet.is_some())?;
+            store.log.assign_store_id(old_id, config)?;
         }
         store.log.sync_changes().map(|()| store)
     }

@@ -184,13 +184,15 @@ async fn export_past_unreadable_record() -> Fixture {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the export lacks the repaired record")]
-async fn known_issue_record_that_is_repaired_late_is_not_exported() {
+async fn record_that_is_repaired_late_is_exported_once() {
     let fixture = export_past_unreadable_record().await;
     fixture.archives[0].lock().unreadable_position = None;
-    fixture.export_archive().await;
-    let transfer_count = read_summary(&fixture).await.transfer_count;
-    assert_eq!(transfer_count, 20, "known issue: the export lacks the repaired record");
+    for end in [21, 22] {
+        fixture.append_payments(end - 1..end);
+        fixture.export_archive().await;
+        let ExportSummary { transfer_count, discontinuities, .. } = read_summary(&fixture).await;
+        assert_eq!((transfer_count, discontinuities.len()), (end, 0));
+    }
 }
 
 #[tokio::test]
