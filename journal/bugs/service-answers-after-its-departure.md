@@ -5,6 +5,6 @@ of the leases but not that commit. After its promotion no rollback was detected,
 
 **Cause.** The release tells later instances that a history with it has all commits of this one, but it came first.
 
-**Fix.** The instance drains its requests and stops its workers, and then releases the leases. Three reproductions with real processes and a promoted standby pass. The repository has no test of this order yet.
+**Fix.** The instance drains its requests and stops its workers, and then releases the leases. Three reproductions with real processes and a promoted standby pass. `stopping_instance_releases_its_leases_after_its_last_answer` completes a request once the leases are gone, and requires that it is neither answered nor stored.
 
 **Cost.** With an open request, the handover starts up to 1 s later.

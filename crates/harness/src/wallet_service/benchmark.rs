@@ -129,6 +129,7 @@ pub async fn run_benchmark(options: BenchmarkOptions) -> Result<BenchmarkReport>
         options.validator_count,
         options.account_count,
         options.instance_count,
+        0,
         options.postgres,
     )
     .await?;

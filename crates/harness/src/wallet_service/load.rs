@@ -60,6 +60,7 @@ impl ServiceNetwork {
         validator_count: usize,
         account_count: usize,
         instance_count: usize,
+        indexer_count: usize,
         postgres: Option<PostgresConfig>,
     ) -> Result<Self> {
         let service_directory = directory.join(SERVICE_DIRECTORY_NAME);
@@ -79,6 +80,7 @@ impl ServiceNetwork {
                 amount: OpeningFee::DEFAULT_AMOUNT,
                 account: Some(fee_account),
             },
+            indexer_count,
             ..ClusterOptions::new(executable, directory, validator_count, genesis_path, genesis)
         };
         let mut cluster = LocalCluster::start(options).await?;

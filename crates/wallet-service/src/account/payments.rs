@@ -232,6 +232,14 @@ impl Payments {
         Ok(failed_keys)
     }
 
+    /// Takes a payment whose signed transfer has lost its slot in the lost part of the store, and that no later one has made.
+    pub fn end_abandoned_payment(&mut self, key: &IdempotencyKey) -> Result<(), ServiceError> {
+        let has_expired =
+            self.get_cached(key)?.record.expires_at.is_some_and(|time| time <= read_microseconds());
+        let status = if has_expired { PaymentStatus::Expired } else { PaymentStatus::Cancelled };
+        self.update_record(key, status, None, None)
+    }
+
     fn record_transfer(
         &mut self,
         Receipt { transfer_id, certificate, .. }: &Receipt,

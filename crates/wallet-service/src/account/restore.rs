@@ -59,6 +59,9 @@ impl Worker<'_> {
             RestoreState::NotNeeded => {
                 self.import_history().await?;
                 if options.accept_missing_history {
+                    if self.machine.get_progress().missing_transfer_count > 0 {
+                        self.view.record_forgotten_history()?;
+                    }
                     self.machine.accept_missing_history();
                 }
                 self.view.set_rollback(Rollback { is_accepted: true, ..self.view.get_rollback() });

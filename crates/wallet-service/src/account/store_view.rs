@@ -23,6 +23,8 @@ use crate::{
 const CACHED_ENTRIES_PER_PAYMENT: usize = 16;
 /// An entry of the state that is the service's own. The wallet numbers its keys from 0.
 const ROLLBACK_TAG: u8 = u8::MAX;
+/// Another such entry, which exists once the account has accepted that transfers are missing.
+const FORGOTTEN_HISTORY_TAG: u8 = u8::MAX - 1;
 /// Followed by the key of a payment whose cancellation the wallet may have forgotten. Large commits use the tag above.
 const CANCELLATION_TAG: u8 = u8::MAX - 1;
 
@@ -115,6 +117,15 @@ impl StoreView {
             contents.state.insert(ROLLBACK_TAG, codec::encode(&rollback));
             contents.has_changes = true;
         }
+    }
+
+    pub fn has_forgotten_history(&self) -> bool {
+        self.0.lock().state.contains_key(&FORGOTTEN_HISTORY_TAG)
+    }
+
+    pub fn record_forgotten_history(&mut self) -> Result<(), WalletError> {
+        Ok(self
+            .commit_batch(&WriteBatch::from([(vec![FORGOTTEN_HISTORY_TAG], Some(Vec::new()))]))?)
     }
 
     /// Keeps the cancellation of `key` for the time when the wallet queues that payment again.

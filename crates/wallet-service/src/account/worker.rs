@@ -319,18 +319,28 @@ impl<'a> Worker<'a> {
         let (machine, key) = (&mut self.machine, new.payment.key.clone());
         if let Some(result) = self.payments.accept_payment(machine, &self.record.name, &new)? {
             results.push(result);
-        } else if self.view.has_cancellation(&key) {
-            match self.payments.get_status(&key) {
-                Some(PaymentStatus::Pending) => return cancel_payment(machine, key),
-                // The wallet has abandoned it and never signs it again, and the account's history lacks it.
-                Some(PaymentStatus::Indeterminate)
-                    if machine.check_repeats([&new.payment]).is_ok()
-                        && machine.iter_unfinished().all(|payment| payment.key != key) =>
-                {
-                    results.push((key.clone(), Err(WalletError::Cancelled(key.clone()))));
-                }
-                _ => {}
+            return Ok(key);
+        }
+        let has_cancellation = self.view.has_cancellation(&key);
+        match self.payments.get_status(&key) {
+            Some(PaymentStatus::Pending) if has_cancellation => {
+                return cancel_payment(machine, key);
             }
+            // The wallet has abandoned it and never signs it again, and the account's history lacks it.
+            Some(PaymentStatus::Indeterminate)
+                if machine.check_repeats([&new.payment]).is_ok()
+                    && machine.iter_unfinished().all(|payment| payment.key != key) =>
+            {
+                if has_cancellation {
+                    results.push((key.clone(), Err(WalletError::Cancelled(key.clone()))));
+                } else if self.view.get_rollback() != Rollback::NONE
+                    && !self.view.has_forgotten_history()
+                    && machine.get_progress().missing_transfer_count == 0
+                {
+                    self.payments.end_abandoned_payment(&key)?;
+                }
+            }
+            _ => {}
         }
         Ok(key)
     }

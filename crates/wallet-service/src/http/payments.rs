@@ -138,7 +138,7 @@ async fn read_record(caller: &Caller, path: PaymentPath) -> Result<PaymentRecord
     if let Some(record) = store.read_payment(&account, &key).await? {
         // The network keeps a final payment, whatever the store loses.
         if record.status != PaymentStatus::Final {
-            store.confirm_reads(start).await?;
+            store.confirm_payment(start, &record).await?;
         }
         return Ok(record);
     }

@@ -2,6 +2,7 @@
 //! request never waits for a timer.
 
 use std::{
+    collections::HashSet,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -9,7 +10,9 @@ use std::{
 use futures::future::BoxFuture;
 use metrics::{counter, histogram};
 use parking_lot::Mutex;
+use quorumpay_protocol::codec;
 use tokio::sync::{mpsc, oneshot};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     AccountCommit, AccountRecord, Database, PaymentRecord, ReadStart, RollbackDetector,
@@ -23,6 +26,8 @@ const MAX_GROUP_ROWS: usize = 8192;
 pub(crate) const MAX_QUEUED_READS: usize = MAX_GROUP_ROWS;
 /// The concurrent groups of each kind of read.
 const READER_COUNT: usize = 2;
+/// The payments whose lookups are remembered, in 9 MB.
+const MAX_CONFIRMED_PAYMENTS: usize = 400_000;
 /// A load balancer sends an instance that is not ready no request, whose commit could end the failure.
 const FAILURE_DURATION: Duration = Duration::from_secs(15);
 
@@ -118,6 +123,9 @@ pub(crate) struct BatchedStore {
     payments: Reader<(String, String), PaymentRecord>,
     commits: Batcher<AccountCommit, bool>,
     confirmations: Batcher<ReadStart, ()>,
+    checks: Batcher<ReadStart, ()>,
+    /// The hash of each record that a lookup has confirmed, with the last rollback of that time.
+    confirmed_payments: Mutex<HashSet<u128>>,
     last_failure: LastFailure,
 }
 
@@ -166,6 +174,17 @@ impl BatchedStore {
                     })
                 },
             ),
+            checks: Batcher::start(
+                [(database.clone(), detector.watermarks.clone())],
+                |(db, watermarks), starts: Vec<ReadStart>| {
+                    let counters = watermarks.iter().map(|each| each.get_counter()).collect();
+                    let earliest = *starts.iter().min().expect("a group is not empty");
+                    Box::pin(async move {
+                        db.check_reads(earliest, counters).await.map(|()| vec![(); starts.len()])
+                    })
+                },
+            ),
+            confirmed_payments: Mutex::default(),
             database,
             last_failure,
         }
@@ -196,6 +215,26 @@ impl BatchedStore {
     /// Must precede an answer or an action that relies on the reads since `start`, unless a commit does.
     pub async fn confirm_reads(&self, start: ReadStart) -> Result<(), ServiceError> {
         self.confirmations.submit_request(0, start, 1).await
+    }
+
+    /// Like [`Self::confirm_reads`], for an answer with only `record`. A watermark already covers one that is unchanged
+    /// since its last lookup, so polling it writes nothing.
+    pub async fn confirm_payment(
+        &self,
+        start: ReadStart,
+        record: &PaymentRecord,
+    ) -> Result<(), ServiceError> {
+        let hash = xxh3_128(&codec::encode(&(start.rollback_id, record)));
+        if self.confirmed_payments.lock().contains(&hash) {
+            return self.checks.submit_request(0, start, 1).await;
+        }
+        self.confirm_reads(start).await?;
+        let mut confirmed = self.confirmed_payments.lock();
+        if confirmed.len() == MAX_CONFIRMED_PAYMENTS {
+            confirmed.clear();
+        }
+        confirmed.insert(hash);
+        Ok(())
     }
 
     pub fn read_entry(

@@ -255,6 +255,9 @@ pub(crate) trait Database: Send + Sync + 'static {
         counters: Vec<CommitCounter>,
     ) -> Result<Vec<u64>>;
 
+    /// Fails like [`Self::confirm_reads`], for reads of what an earlier call of that has confirmed. It writes nothing.
+    async fn check_reads(&self, start: ReadStart, counters: Vec<CommitCounter>) -> Result<()>;
+
     /// Durably adds those of `accounts` whose names are unused.
     async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()>;
 

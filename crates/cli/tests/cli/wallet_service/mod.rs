@@ -36,6 +36,15 @@ impl TestService {
         instance_count: usize,
         postgres: Option<PostgresConfig>,
     ) -> Self {
+        Self::prepare_with_indexers(account_count, instance_count, 0, postgres).await
+    }
+
+    async fn prepare_with_indexers(
+        account_count: usize,
+        instance_count: usize,
+        indexer_count: usize,
+        postgres: Option<PostgresConfig>,
+    ) -> Self {
         let (directory, executable) = (TempDir::new().unwrap(), Path::new(EXECUTABLE));
         let network = ServiceNetwork::prepare(
             executable,
@@ -43,6 +52,7 @@ impl TestService {
             4,
             account_count,
             instance_count,
+            indexer_count,
             postgres,
         );
         let network = network.await.unwrap();
@@ -54,13 +64,16 @@ impl TestService {
 
     /// Starts the instances, and creates eight funded accounts.
     async fn start(instance_count: usize, postgres: Option<PostgresConfig>) -> Self {
-        let mut service = Self::prepare(8, instance_count, postgres).await;
-        for instance in &mut service.network.instances {
+        Self::prepare(8, instance_count, postgres).await.start_instances().await
+    }
+
+    async fn start_instances(mut self) -> Self {
+        for instance in &mut self.network.instances {
             instance.start().await.unwrap();
         }
         let names = Vec::from_iter((0..8).map(|index| format!("user-{index}")));
-        assert_eq!(service.post_json("/v1/accounts", &json!({ "names": names })).await.0, 200);
-        service
+        assert_eq!(self.post_json("/v1/accounts", &json!({ "names": names })).await.0, 200);
+        self
     }
 
     fn get_address(&self, index: usize) -> String {

@@ -1,10 +1,15 @@
 //! A store that has lost confirmed commits, by the recovery of a backup or a failover.
 
-use std::{fs, num::NonZeroU32, path::Path, process::Command};
+use std::{fs, num::NonZeroU32, path::Path, process::Command, time::Duration};
 
 use quorumpay_harness::process_id::ProcessId;
 use quorumpay_wallet_service::PostgresConfig;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
 
 use super::{TestService, postgres::PostgresServer};
 use crate::network::wait_until;
@@ -155,6 +160,36 @@ async fn signed_payment_that_the_backup_was_cancelling_ends_as_cancelled() {
 }
 
 #[tokio::test]
+async fn signed_payment_that_has_expired_in_the_lost_part_ends_as_expired() {
+    let mut service =
+        TestService::prepare_with_indexers(8, 1, 1, None).await.start_instances().await;
+    assert_eq!(service.pay_order("first").await, "final");
+    // No process keeps the transfer, which the open wallet signs without the network.
+    let ids = (0..2).map(ProcessId::gateway).chain((0..4).map(ProcessId::validator));
+    for id in ids.clone() {
+        service.network.cluster.get_process(id).kill().await.unwrap();
+    }
+    let mut payment = service.build_payment("user-0", "order", "2");
+    let expires_at = jiff::Timestamp::now() + Duration::from_secs(2);
+    payment["expires_at"] = json!(expires_at);
+    service.submit_payment(&payment).await;
+    service.copy_store(None, false).await;
+    wait_until(async || (jiff::Timestamp::now() > expires_at).then_some(())).await;
+    ids.for_each(|id| service.network.cluster.get_process(id).start().unwrap());
+    assert_eq!(service.wait_for_outcome("user-0", "order").await["status"], "expired");
+    for key in ["second", "third"] {
+        assert_eq!(service.pay_order(key).await, "final");
+    }
+    service.wait_until_idle().await;
+    service.copy_store(None, true).await;
+    let restore_account =
+        async || service.post_json("/v1/accounts/user-0/restore", &json!({})).await.1;
+    wait_until(async || (restore_account().await["missing_transfer_count"] == "0").then_some(()))
+        .await;
+    assert_eq!(service.make_payment(&payment).await["status"], "expired");
+}
+
+#[tokio::test]
 async fn cancellation_that_gets_needs_restore_is_not_stored() {
     let mut service = TestService::start(1, None).await;
     service.set_outage(true);
@@ -188,6 +223,27 @@ async fn loss_of_a_commit_that_only_a_lookup_has_reported_is_a_rollback() {
     service.set_outage(false);
     service.network.instances[0].start().await.unwrap();
     assert_eq!(service.wait_for_outcome("user-0", "order").await["status"], "indeterminate");
+}
+
+#[tokio::test]
+async fn repeated_lookup_writes_nothing_and_still_notices_a_loss() {
+    let postgres = PostgresServer::start().await;
+    let config =
+        PostgresConfig { lease_timeout_ms: NonZeroU32::new(3_600_000), ..postgres.build_config() };
+    let service = TestService::start(1, Some(config)).await;
+    let mut payment = service.build_payment("user-7", "order", "1000001");
+    payment["recipient"] = service.get_address(6).into();
+    assert_eq!(service.make_payment(&payment).await["status"], "failed");
+    service.wait_until_idle().await;
+    let path = "/v1/accounts/user-7/payments/order";
+    let mut sums = Vec::new();
+    for _ in 0..3 {
+        sums.push(postgres.run_query("SELECT sum(value) FROM quorumpay.counters"));
+        assert_eq!(service.get_json(path).await.1["status"], "failed");
+    }
+    assert!(sums[0] != sums[1] && sums[1] == sums[2], "{sums:?}");
+    postgres.run_query("UPDATE quorumpay.counters SET value = 0");
+    assert_eq!(service.get_json(path).await.0, 503);
 }
 
 #[tokio::test]
@@ -329,4 +385,32 @@ async fn refused_restore_does_not_stop_a_current_account() {
     validator.start().unwrap();
     service.network.cluster.wait_until_ready().await.unwrap();
     assert_eq!(service.pay_order("third").await, "final");
+}
+
+#[tokio::test]
+async fn stopping_instance_releases_its_leases_after_its_last_answer() {
+    let postgres = PostgresServer::start().await;
+    let service = TestService::start(1, Some(postgres.build_config())).await;
+    let address = service.url.strip_prefix("http://").unwrap().to_owned();
+    let body = service.build_payment("user-0", "order", "1").to_string();
+    let head = format!(
+        "POST /v1/payments?wait_ms=0 HTTP/1.1\r\nhost: service\r\nauthorization: Bearer {}\r\n\
+         content-type: application/json\r\ncontent-length: {}\r\nexpect: 100-continue\r\n\r\n",
+        service.token,
+        body.len()
+    );
+    let mut stream = TcpStream::connect(&address).await.unwrap();
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    let pid = Pid::from_raw(service.network.instances[0].get_pid().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
+    // The request is completed only once the leases are released.
+    let count_rows =
+        |table| postgres.run_query(&format!("SELECT count(*) FROM {table}")).trim().to_owned();
+    wait_until(async || (count_rows("quorumpay.instances") == "0").then_some(())).await;
+    stream.write_all(body.as_bytes()).await.ok();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.ok();
+    assert!(!response.starts_with("HTTP/1.1 20"), "{response}");
+    assert_eq!(count_rows("quorumpay.payments"), "0");
 }

@@ -235,6 +235,11 @@ impl Database for EmbeddedDatabase {
         .await
     }
 
+    /// The files go back only while the service is stopped.
+    async fn check_reads(&self, _: ReadStart, _: Vec<CommitCounter>) -> Result<()> {
+        Ok(())
+    }
+
     async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()> {
         let creation = timeout(STORE_TIMEOUT, self.creation_lock.clone().lock_owned()).await;
         let creation = creation.context("an earlier creation of accounts has not ended")?;

@@ -7,6 +7,17 @@ use crate::store::{CommitCounter, CounterReport, Rollback};
 
 pub(super) const SCHEMA: &str = include_str!("counters.sql");
 
+/// Whether the last rollback is `$1`, and the store has the counters `$2` at the values `$3`, and no unverified one.
+macro_rules! verified_condition {
+    () => {
+        "(SELECT id FROM quorumpay.last_rollback) = $1 \
+            AND NOT EXISTS (SELECT FROM quorumpay.unverified_counters) AND NOT EXISTS ( \
+                SELECT FROM unnest($2::bigint[], $3::bigint[]) AS confirmed (id, value) \
+                LEFT JOIN quorumpay.counters AS stored USING (id) WHERE coalesce(stored.value, 0) < confirmed.value \
+        )"
+    };
+}
+
 /// A store of release 0.5.0 lacks them.
 pub(super) async fn create_missing_tables(connections: &Connections) -> Result<()> {
     let statement = "SELECT WHERE to_regclass('quorumpay.counters') IS NULL";
@@ -67,13 +78,13 @@ pub(super) async fn confirm_reads(
     rollback_id: i64,
     counters: &[CommitCounter],
 ) -> Result<Option<Vec<u64>>> {
-    let statement = "UPDATE quorumpay.counters SET (value, instance, history, is_replicated) = ( \
+    let statement = concat!(
+        "UPDATE quorumpay.counters SET (value, instance, history, is_replicated) = ( \
             value + 1, $4, current_setting('quorumpay.history'), current_setting('synchronous_standby_names') <> '' \
-        ) WHERE id = ($2::bigint[])[2] AND (SELECT id FROM quorumpay.last_rollback) = $1 \
-            AND NOT EXISTS (SELECT FROM quorumpay.unverified_counters) AND NOT EXISTS ( \
-                SELECT FROM unnest($2::bigint[], $3::bigint[]) AS confirmed (id, value) \
-                LEFT JOIN quorumpay.counters AS stored USING (id) WHERE coalesce(stored.value, 0) < confirmed.value \
-        ) RETURNING value";
+        ) WHERE id = ($2::bigint[])[2] AND ",
+        verified_condition!(),
+        " RETURNING value"
+    );
     let (ids, mut values) = split_counters(counters);
     let rows =
         connections.query_rows(statement, &[&rollback_id, &ids, &values, &instance_id]).await?;
@@ -81,4 +92,15 @@ pub(super) async fn confirm_reads(
         values[1] = row.get(0);
         values.into_iter().map(|value| value as u64).collect()
     }))
+}
+
+/// Returns whether the store has every known commit.
+pub(super) async fn check_reads(
+    connections: &Connections,
+    rollback_id: i64,
+    counters: &[CommitCounter],
+) -> Result<bool> {
+    let (statement, (ids, values)) =
+        (concat!("SELECT WHERE ", verified_condition!()), split_counters(counters));
+    Ok(!connections.query_rows(statement, &[&rollback_id, &ids, &values]).await?.is_empty())
 }

@@ -32,6 +32,8 @@ use super::{
 };
 use crate::PostgresConfig;
 
+const UNVERIFIED_MESSAGE: &str =
+    "the database has failed over or was recovered, and is being verified";
 /// Each is one process of the server, which writes about 50,000 rows per second.
 const WRITER_COUNT: usize = 4;
 
@@ -166,7 +168,17 @@ impl Database for PostgresDatabase {
         counters::confirm_reads(&self.writers, self.instance.id, start.rollback_id, &counters)
             .await?
             .filter(|_| !self.connector.has_failed_over_since(start.time))
-            .context("the database has failed over or was recovered, and is being verified")
+            .context(UNVERIFIED_MESSAGE)
+    }
+
+    async fn check_reads(&self, start: ReadStart, counters: Vec<CommitCounter>) -> Result<()> {
+        let is_verified =
+            counters::check_reads(&self.readers, start.rollback_id, &counters).await?;
+        anyhow::ensure!(
+            is_verified && !self.connector.has_failed_over_since(start.time),
+            UNVERIFIED_MESSAGE
+        );
+        Ok(())
     }
 
     async fn create_accounts(&self, accounts: Vec<AccountRecord>) -> Result<()> {

@@ -5,6 +5,7 @@
 //! change does not depend on the row's old value, so a replay also completes an interrupted checkpoint.
 
 mod batch;
+mod parity;
 mod tables;
 
 use std::{

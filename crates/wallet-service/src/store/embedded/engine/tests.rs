@@ -1,5 +1,6 @@
 use std::{collections::BTreeMap, fs, process::Command};
 
+use quorumpay_storage::BLOCK_SIZE;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 
@@ -106,10 +107,11 @@ fn outdated_misplaced_or_missing_shard_is_refused() {
 }
 
 #[test]
-fn damaged_or_missing_manifest_is_refused_and_removes_no_table() {
+fn damaged_or_missing_manifest_without_parity_is_refused_and_removes_no_table() {
     let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(6));
     let mut model = Model::new();
     (0..2).for_each(|_| run_commits(directory.path(), &mut model, &mut rng));
+    fs::remove_dir_all(directory.path().join("shard-0/parity")).unwrap();
     let pointer_path = directory.path().join("shard-0/current");
     let version = u64::deserialize(&mut &fs::read(&pointer_path).unwrap()[..]).unwrap();
     let manifest_path = directory.path().join(format!("shard-0/v{version}"));
@@ -176,10 +178,11 @@ fn damage_tables(directory: &Path) {
 }
 
 #[test]
-fn missing_watermark_and_damaged_table_call_for_a_backup() {
+fn missing_watermark_and_damaged_table_without_parity_call_for_a_backup() {
     let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(7));
     run_commits(directory.path(), &mut Model::new(), &mut rng);
     damage_tables(directory.path());
+    fs::remove_dir_all(directory.path().join("shard-1/parity")).unwrap();
     let engine = Engine::open(directory.path(), false).unwrap();
     let mut errors =
         (0..KEY_COUNT).flat_map(|key| engine.contents.tables.read_row(&[ROW_TAG, key]).err());
@@ -231,12 +234,53 @@ async fn store_is_reopened_after_a_failed_write_and_refuses_an_outdated_version(
 }
 
 #[test]
-#[should_panic(expected = "known issue: one damaged bit loses a block")]
-fn known_issue_damaged_table_is_not_repaired() {
+fn damaged_table_is_repaired_by_a_read_and_by_a_compaction() {
     let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(7));
-    run_commits(directory.path(), &mut Model::new(), &mut rng);
+    let mut model = Model::new();
+    run_commits(directory.path(), &mut model, &mut rng);
     damage_tables(directory.path());
     let engine = Engine::open(directory.path(), false).unwrap();
-    let is_readable = |key| engine.contents.tables.read_row(&[ROW_TAG, key]).is_ok();
-    assert!((0..KEY_COUNT).all(is_readable), "known issue: one damaged bit loses a block");
+    assert!((0..KEY_COUNT).all(|key| engine.contents.tables.read_row(&[ROW_TAG, key]).is_ok()));
+    check_contents(&engine, &model);
+    drop(engine);
+    damage_tables(directory.path());
+    // Nothing reads a row before the tables are compacted.
+    for _ in 0..7 {
+        let engine = Engine::open(directory.path(), false).unwrap();
+        (0..6).for_each(|_| commit_random_batch(&engine, &mut model, &mut rng));
+        engine
+            .writer
+            .lock()
+            .checkpoint
+            .take()
+            .into_iter()
+            .for_each(|each| each.join().unwrap().unwrap());
+    }
+    check_contents(&Engine::open(directory.path(), false).unwrap(), &model);
+}
+
+#[test]
+fn any_one_block_of_a_shard_is_repaired() {
+    let (directory, mut rng) = (TempDir::new().unwrap(), StdRng::seed_from_u64(8));
+    let [store, copy] = ["store", "copy"].map(|name| directory.path().join(name));
+    let mut model = Model::new();
+    (0..2).for_each(|_| run_commits(&store, &mut model, &mut rng));
+    // An opening deletes the earlier manifests.
+    drop(Engine::open(&store, false).unwrap());
+    let shard = store.join("shard-2");
+    replace_directory(&shard, &copy);
+    let entries =
+        ["", "tables"].into_iter().flat_map(|name| fs::read_dir(shard.join(name)).unwrap());
+    for path in
+        Vec::from_iter(entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()))
+    {
+        let intact = fs::read(&path).unwrap();
+        for index in 0..intact.len().div_ceil(BLOCK_SIZE) {
+            let mut damaged = intact.clone();
+            rng.fill(damaged.chunks_mut(BLOCK_SIZE).nth(index).unwrap());
+            fs::write(&path, damaged).unwrap();
+            check_contents(&Engine::open(&store, false).unwrap(), &model);
+            replace_directory(&copy, &shard);
+        }
+    }
 }
