@@ -38,7 +38,7 @@ It does complete, because its timeout restarts while bytes arrive: in 154 s at 1
 Validators keep a count of an account's credits, and no commitment to their set. So a dishonest indexer can still omit one in two cases.
 
 - Only the whole history can be compared with a count. Reading it for `--limit 50` would never end for a merchant with 30,000 credits per second.
-  Test: `known_issue_omitted_credit_in_part_of_a_very_long_history`.
+  Test: `known_issue_only_indexer_omits_a_credit_in_part_of_a_very_long_history`.
 - A credit that the validators had not counted replaces the omitted one. Reading the count again does not help: a busy account's count always differs,
   and a colluding payer can withhold its certificate. [A later fix](history-accepts-omitted-credit.md) narrows this case.
 

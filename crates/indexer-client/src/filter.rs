@@ -1,8 +1,10 @@
 //! What a search or the daily totals select of an account's payments.
 
-use jiff::{Timestamp, civil::Date};
-use quorumpay_http::schema::FieldError;
-use quorumpay_protocol::Memo;
+use jiff::{Timestamp, civil::Date, tz::Offset};
+use quorumpay_http::schema::{FieldError, Integer};
+use quorumpay_protocol::{Amount, Memo};
+
+use crate::schema::{AmountSum, DayTotals, Direction};
 
 const MAX_OFFSET_MINUTES: i32 = 14 * 60;
 const DAY_MS: i64 = 86_400_000;
@@ -61,6 +63,33 @@ impl DateRange {
         Ok(Self { first_time_ms, last_time_ms, utc_offset_ms, parameters })
     }
 
+    /// Adds up `payments`, which descend by date, for each day of this time zone.
+    pub fn sum_days(
+        &self,
+        payments: impl Iterator<Item = (Timestamp, Direction, Amount)>,
+    ) -> Vec<DayTotals> {
+        let offset = Offset::from_seconds((self.utc_offset_ms / 1000) as i32)
+            .expect("it is at most 14 hours");
+        let mut days = Vec::<DayTotals>::new();
+        for (time, direction, amount) in payments {
+            let date = offset.to_datetime(time).date();
+            let mut day = days.pop_if(|day| day.date == date).unwrap_or(DayTotals {
+                date,
+                credit_count: Integer(0),
+                credit_amount: AmountSum(0),
+                debit_count: Integer(0),
+                debit_amount: AmountSum(0),
+            });
+            let (count, sum) = match direction {
+                Direction::Credit => (&mut day.credit_count, &mut day.credit_amount),
+                Direction::Debit => (&mut day.debit_count, &mut day.debit_amount),
+            };
+            (count.0, sum.0) = (count.0 + 1, sum.0 + u128::from(amount.0));
+            days.push(day);
+        }
+        days
+    }
+
     /// Returns the parameters of a page of daily totals.
     pub fn list_parameters(&self, cursor: Option<&str>) -> QueryParameters {
         let cursor = cursor.map(|text| ("cursor", text.to_owned()));
@@ -92,7 +121,7 @@ impl SearchFilter {
         parameters
     }
 
-    pub(crate) fn matches_payment(&self, memo: &Memo, date: Timestamp) -> bool {
+    pub fn matches_payment(&self, memo: &Memo, date: Timestamp) -> bool {
         let times_ms = self.dates.first_time_ms..=self.dates.last_time_ms;
         self.reference.as_ref().is_none_or(|reference| reference == memo)
             && times_ms.contains(&date.as_millisecond().cast_unsigned())
@@ -122,6 +151,23 @@ mod tests {
             assert_eq!(parse_bounds(text, 0), None, "{text} has no time zone");
         }
         assert_eq!(parse_bounds("1970-01-02T0300+0100", 0), Some((93_600_000, 93_600_000)));
+    }
+
+    #[test]
+    fn sums_change_their_day_at_the_local_midnight() {
+        let payments = [
+            (82_800_000, Direction::Credit, 1),
+            (82_799_999, Direction::Debit, 2),
+            (0, Direction::Debit, 4),
+        ]
+        .map(|(time_ms, direction, units)| {
+            (Timestamp::from_millisecond(time_ms).unwrap(), direction, Amount(units))
+        });
+        let days = DateRange::parse(None, None, 60).unwrap().sum_days(payments.into_iter());
+        let sums = days.iter().map(|day| {
+            (day.date.day(), day.credit_amount.0, day.debit_count.0, day.debit_amount.0)
+        });
+        assert_eq!(Vec::from_iter(sums), [(2, 1, 0, 0), (1, 0, 2, 6)]);
     }
 
     #[test]

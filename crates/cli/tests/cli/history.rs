@@ -229,7 +229,10 @@ async fn search_and_totals_reject_endless_empty_or_repeated_pages() {
             });
             *body = page.to_string().into();
         });
-        let command = format!("wallet {command} --wallet payee --indexer {proxy_url}");
+        // With this option, they take the indexer's result for a short history too.
+        let command = format!(
+            "wallet {command} --wallet payee --accept-missing-history --indexer {proxy_url}"
+        );
         let message = shell.expect_error(7, &command);
         assert!(message.contains("pages without an end"), "{message}");
     }
@@ -366,9 +369,8 @@ async fn omission_of_the_newest_entry_is_reported_for_a_history_beyond_the_limit
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: an omission in part of a very long history")]
-async fn known_issue_omitted_credit_in_part_of_a_very_long_history() {
+/// Starts a cluster whose payee has 20,000 credits of 1 unit, and then one of 2. Returns a proxy of its indexer that omits that.
+async fn start_with_long_history() -> (TestCluster, Shell, String) {
     let add_indexer = |options| ClusterOptions { indexer_count: 1, ..options };
     let test = TestCluster::start_with_options(4, &[99_999], add_indexer).await;
     for sequence in 0..5 {
@@ -376,11 +378,35 @@ async fn known_issue_omitted_credit_in_part_of_a_very_long_history() {
     }
     test.settle_transfer(test.keys.sign_transfer(0, 5, &[(1, 2)])).await;
     test.assert_converges(6).await;
-    let url = &test.get_network().get_file().indexers[0];
     wait_for_credit_count(&test, 20_001).await;
-    let (shell, proxy_url) = (create_wallets(&test, None), start_omitting_indexer(url, "0.000002"));
-    let honest = shell.run_command(&format!("wallet history --wallet payee --indexer {url}"));
-    assert_eq!(honest["is_complete"], false);
+    let proxy_url = start_omitting_indexer(&test.get_network().get_file().indexers[0], "0.000002");
+    let shell = create_wallets(&test, None);
+    (test, shell, proxy_url)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn part_of_a_very_long_history_has_the_credits_of_every_listed_indexer() {
+    let (_test, shell, proxy_url) = start_with_long_history().await;
+    let honest = shell.run_command("wallet history --wallet payee");
+    assert_eq!(
+        [&honest["is_complete"], &honest["entries"][0]["amount"]],
+        [&json!(false), &json!("0.000002")]
+    );
+    assert_eq!(
+        shell.run_command(&format!("wallet history --wallet payee --indexer {proxy_url}")),
+        honest
+    );
+    let totals = shell.run_command("wallet totals --wallet payee");
+    assert_eq!(totals["is_complete"], false);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an omission in part of a very long history")]
+async fn known_issue_only_indexer_omits_a_credit_in_part_of_a_very_long_history() {
+    let (test, shell, proxy_url) = start_with_long_history().await;
+    let file =
+        NetworkFile { indexers: vec![proxy_url.clone()], ..test.get_network().get_file().clone() };
+    shell.write_file("devnet/network.toml", file.to_toml());
     let code = get_history_exit_code(&shell, "--wallet payee", &proxy_url);
     assert!(matches!(code, Some(0 | 7)));
     assert_eq!(code, Some(7), "known issue: an omission in part of a very long history");
@@ -613,21 +639,23 @@ async fn feed_with_cancelled_reads_leaves_a_malformed_cursor_unknown_events_and_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: an indexer falsifies a search and totals")]
-async fn known_issue_falsified_search_and_totals_have_only_a_notice() {
+async fn search_and_totals_of_a_short_history_are_verified() {
     let (_test, shell, url) = start_with_credits().await;
-    let url = start_editing_indexer(&url, |path, body| {
-        if !path.contains("/counts") {
-            (body["entries"], body["days"]) = (json!([]), json!([]));
-        }
+    let edited_urls = ["/counts", "/history"].map(|last_intact| {
+        start_editing_indexer(&url, move |path, body| {
+            if !path.contains("/counts") && !path.contains(last_intact) {
+                (body["entries"], body["days"]) = (json!([]), json!([]));
+            }
+        })
     });
-    let exit_codes =
-        [("search", "can omit a match"), ("totals", "not verified")].map(|(name, notice)| {
-            let command = format!("wallet {name} --wallet payee --from 2020-01-01 --indexer {url}");
-            let output = shell.build_command(&command).output().unwrap();
-            let stderr = String::from_utf8_lossy(&output.stderr);
-            assert!(!output.status.success() || stderr.contains(notice), "{stderr}");
-            output.status.code()
-        });
-    assert_eq!(exit_codes, [Some(7); 2], "known issue: an indexer falsifies a search and totals");
+    for (name, field) in [("search", "entries"), ("totals", "days")] {
+        let command = format!(
+            "wallet {name} --wallet payee --from 2020-01-01 --utc-offset-minutes -90 --indexer"
+        );
+        shell.expect_error(7, &format!("{command} {}", edited_urls[0]));
+        let verified = shell.run_command(&format!("{command} {}", edited_urls[1]));
+        let stated = shell.run_command(&format!("{command} {url} --accept-missing-history"));
+        assert_eq!([&verified["is_complete"], &stated["is_complete"]], [true, false]);
+        assert_eq!(verified[field], stated[field]);
+    }
 }

@@ -35,7 +35,7 @@ pub enum Arguments {
     History(history::Arguments),
     /// Find the wallet's payments by reference and by date, at an indexer.
     Search(history::search::SearchArguments),
-    /// Print the number and the sum of each day's payments, as an indexer states them.
+    /// Print the number and the sum of each day's payments.
     Totals(history::search::QueryArguments),
     /// Print an `Authorization` header value that opens the history at indexers for 30 minutes.
     SignQuery(sign_query::Arguments),

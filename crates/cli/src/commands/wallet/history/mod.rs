@@ -51,14 +51,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let session = Session::open(&arguments.session)?;
     arguments.csv.as_deref().map(check_output_path).transpose()?;
-    let urls = match arguments.indexer {
-        Some(url) => vec![url],
-        None => session.network.list_indexers(&session.directory.get_address()),
-    };
-    if urls.is_empty() {
-        let message = "the network file lists no indexer; name one with --indexer";
-        return Err(CommandError::new(ErrorKind::Usage, message));
-    }
+    let urls = select_indexers(&session, arguments.indexer.as_deref())?;
     let default_limit = if arguments.csv.is_some() { usize::MAX } else { DEFAULT_LIMIT };
     let limit = arguments.limit.map_or(default_limit, NonZeroUsize::get);
     let mut reader = HistoryReader::new(&session, limit)?;
@@ -90,20 +83,33 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             coverage,
         );
     }
-    let push_row = |rows: &mut Vec<Row>, row| {
-        rows.push(row);
-        Ok(())
-    };
-    let (rows, coverage) = reader.collect_rows(&urls, || Ok(Vec::new()), push_row)?;
+    let (mut rows, coverage) = reader.list_rows(&urls)?;
+    if !coverage.is_complete && coverage.gap.is_none() {
+        let mut others = session.network.list_indexers(&session.directory.get_address());
+        others.retain(|url| *url != coverage.url);
+        reader.merge_other_indexers(&mut rows, &others, arguments.indexer.is_none());
+    }
     let lines: Vec<_> = rows.iter().map(Row::to_string).collect();
     let text = if rows.is_empty() { "no payments".into() } else { lines.join("\n") };
     print_result(json!({ "entries": rows }), text, coverage)
 }
 
+fn select_indexers(session: &Session, option: Option<&str>) -> CommandResult<Vec<String>> {
+    let urls = match option {
+        Some(url) => vec![url.into()],
+        None => session.network.list_indexers(&session.directory.get_address()),
+    };
+    if urls.is_empty() {
+        let message = "the network file lists no indexer; name one with --indexer";
+        return Err(CommandError::new(ErrorKind::Usage, message));
+    }
+    Ok(urls)
+}
+
 /// Writes the history, and returns its number of rows. The file appears only when it is complete.
 fn write_csv(
     path: &Path,
-    reader: HistoryReader,
+    mut reader: HistoryReader,
     urls: &[String],
 ) -> CommandResult<(usize, Coverage)> {
     let describe_failure = || format!("cannot write {}", path.display());

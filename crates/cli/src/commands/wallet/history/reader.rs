@@ -1,6 +1,8 @@
 //! Reads an account's history from the first indexer that proves all that the validators count.
 
 use std::{
+    cmp::Reverse,
+    collections::HashSet,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -25,6 +27,8 @@ use crate::{
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// For an indexer that is only compared with the first.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(3);
 /// Five times the target for an indexer's lag at the peak rate.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval at which an indexer polls its sources.
@@ -32,13 +36,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Only a whole history can be compared with the validators' counts, so up to this many entries are
 /// read for a smaller limit too. An indexer's default rate allows them in about a second.
-const MAX_UNLISTED_LENGTH: usize = 20_000;
+pub const MAX_UNLISTED_LENGTH: usize = 20_000;
 
 /// How often a history is read while new credits keep its count from being compared.
 const MAX_LISTING_COUNT: usize = 3;
 
 /// What the verification of a listing has left open.
 pub struct Coverage {
+    /// The indexer that has listed the rows.
+    pub url: String,
     /// What the indexer states to lack.
     pub gap: Option<Gap>,
     /// Whether the indexer has listed every credit that the validators count afterwards.
@@ -99,7 +105,7 @@ impl<'a> HistoryReader<'a> {
     /// Returns a sink that has received the rows, newest first. A cursor is valid at one indexer only,
     /// so each of `urls` starts with a new sink.
     pub fn collect_rows<S>(
-        mut self,
+        &mut self,
         urls: &[String],
         create_sink: impl Fn() -> CommandResult<S>,
         add_row: impl Fn(&mut S, Row) -> CommandResult,
@@ -125,6 +131,52 @@ impl<'a> HistoryReader<'a> {
         Err(CommandError::new(ErrorKind::Unavailable, failures.join("; ")))
     }
 
+    /// Like [`Self::collect_rows`], in memory.
+    pub fn list_rows(&mut self, urls: &[String]) -> CommandResult<(Vec<Row>, Coverage)> {
+        let push_row = |rows: &mut Vec<Row>, row| {
+            rows.push(row);
+            Ok(())
+        };
+        self.collect_rows(urls, || Ok(Vec::new()), push_row)
+    }
+
+    /// Merges the newest rows of the indexers at `urls` into `rows`, so that only all of them together can omit one.
+    /// With `may_sign`, they get a signed query if the first indexer has needed one.
+    pub fn merge_other_indexers(mut self, rows: &mut Vec<Row>, urls: &[String], may_sign: bool) {
+        self.key.take_if(|_| !may_sign);
+        for url in urls {
+            // Each row has a certificate, so a failure only ends this indexer's contribution.
+            self.read_newest_rows(url, rows).ok();
+        }
+        let mut ids = HashSet::new();
+        rows.retain(|row| ids.insert((row.direction, row.transfer_id, row.output_index)));
+        rows.sort_by_key(|row| Reverse(row.date));
+        rows.truncate(self.limit);
+    }
+
+    fn read_newest_rows(&self, url: &str, rows: &mut Vec<Row>) -> anyhow::Result<()> {
+        let (network, account) = (&self.session.network, self.session.directory.get_address());
+        let mut client = IndexerClient::for_network(network, url, COMPARISON_TIMEOUT)?;
+        let (mut cursor, mut verifier) = (None::<String>, HistoryVerifier::default());
+        for start in (0..self.limit).step_by(MAX_PAGE_LENGTH) {
+            self.sign_query(&mut client);
+            let length = MAX_PAGE_LENGTH.min(self.limit - start);
+            let page = self.runtime.block_on(client.read_certified_history(
+                &self.address,
+                cursor.as_deref(),
+                length,
+            ))?;
+            let payments = verifier.verify_page(network, account, &page, true)?;
+            let is_last = payments.is_empty() || page.cursor.is_none();
+            rows.extend(payments.into_iter().map(|payment| Row::new(network, payment)));
+            if is_last {
+                break;
+            }
+            cursor = page.cursor;
+        }
+        Ok(())
+    }
+
     /// A credit that is newer than the validators' count can replace an omitted one. So it reads the count
     /// again, and repeats a short listing that is below it.
     fn collect_from_indexer<S>(
@@ -137,7 +189,7 @@ impl<'a> HistoryReader<'a> {
         loop {
             let mut sink = create_sink()?;
             let credit_count = self.read_rows(url, |row| add_row(&mut sink, row))?;
-            let mut coverage = Coverage { gap: self.gap, is_complete: false };
+            let mut coverage = Coverage { url: url.into(), gap: self.gap, is_complete: false };
             let Some(credit_count) = credit_count else { return Ok((sink, coverage)) };
             self.expected = self.session.read_account()?;
             coverage.is_complete = credit_count >= self.expected.credit_count;
@@ -153,14 +205,22 @@ impl<'a> HistoryReader<'a> {
         self.expected.credit_count < MAX_UNLISTED_LENGTH as u64
     }
 
+    /// Returns whether the validators' counts permit a history of under [`MAX_UNLISTED_LENGTH`] entries.
+    pub fn may_be_short(&self) -> bool {
+        self.count_min_entries() < MAX_UNLISTED_LENGTH as u64
+    }
+
+    fn count_min_entries(&self) -> u64 {
+        self.expected.credit_count.saturating_add(self.expected.next_sequence.0)
+    }
+
     fn get_read_limit(&self) -> usize {
         self.limit.max(if self.can_read_all() { MAX_UNLISTED_LENGTH } else { 0 })
     }
 
     /// Returns a lower bound of the entries that are read only for the comparison of the counts.
     pub fn count_unlisted_entries(&self) -> usize {
-        let entry_count = self.expected.credit_count.saturating_add(self.expected.next_sequence.0);
-        self.get_read_limit().min(entry_count as usize).saturating_sub(self.limit)
+        self.get_read_limit().min(self.count_min_entries() as usize).saturating_sub(self.limit)
     }
 
     /// Returns the number of credits, unless the listing has ended at the limit or relies on a stated gap.
@@ -222,8 +282,8 @@ impl<'a> HistoryReader<'a> {
         {
             self.check_counts(sequence + 1, self.expected.credit_count)?;
         }
-        // The indexer's order is not trusted. The text of a date sorts as the date does.
-        rows.sort_by(|a, b| b.indexed_at.cmp(&a.indexed_at));
+        // The indexer's order is not trusted.
+        rows.sort_by_key(|row| Reverse(row.date));
         rows.into_iter().take(self.limit).try_for_each(add_row)?;
         let is_whole = cursor.is_none() && self.get_accepted_gap().is_none();
         Ok(is_whole.then(|| verifier.count_credits()))
@@ -267,6 +327,19 @@ impl<'a> HistoryReader<'a> {
             .map_err(ReadError::Indexer)
     }
 
+    fn sign_query(&self, client: &mut IndexerClient) {
+        if let Some(key) = &self.key {
+            let now = self
+                .validator_time
+                .map_or_else(read_unix_time, |(time, start)| time + start.elapsed());
+            client.set_credential(Credential::Query(sign_history_query(
+                &self.session.network,
+                key,
+                now,
+            )));
+        }
+    }
+
     /// Signs each request anew, because an export can outlast a query.
     fn send_request<T>(
         &mut self,
@@ -274,13 +347,7 @@ impl<'a> HistoryReader<'a> {
         send: impl AsyncFn(&IndexerClient, &str) -> Result<T, ClientError>,
     ) -> Result<T, ReadError> {
         loop {
-            if let Some(key) = &self.key {
-                let now = self
-                    .validator_time
-                    .map_or_else(read_unix_time, |(time, start)| time + start.elapsed());
-                let query = sign_history_query(&self.session.network, key, now);
-                client.set_credential(Credential::Query(query));
-            }
+            self.sign_query(client);
             match self.runtime.block_on(send(client, &self.address)) {
                 Err(ClientError::Problem { status: 401, .. }) if self.key.is_none() => {
                     self.key = Some(read_key(&self.session.directory)?);

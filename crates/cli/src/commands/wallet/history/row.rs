@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use jiff::Timestamp;
 use quorumpay_indexer_client::{VerifiedPayment, schema::Direction};
 use quorumpay_protocol::{Amount, Memo, Network, Sequence, TransferId};
 use serde::Serialize;
@@ -20,6 +21,8 @@ pub(super) struct Row {
     pub sequence: Sequence,
     #[serde(skip)]
     pub memo_bytes: Memo,
+    #[serde(skip)]
+    pub date: Timestamp,
 }
 
 impl Row {
@@ -41,6 +44,7 @@ impl Row {
             output_index,
             sequence: slot.sequence,
             memo_bytes: output.memo,
+            date,
         }
     }
 }

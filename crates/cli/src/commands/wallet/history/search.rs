@@ -1,11 +1,18 @@
 //! `quorumpay wallet search` and `quorumpay wallet totals`. They do not need the wallet's lock.
+//!
+//! Only a whole history can be compared with the validators' counts. So both filter that if it is short, and
+//! otherwise take an indexer's result.
 
-use std::{num::NonZeroUsize, sync::Arc};
+use std::{cmp::Reverse, num::NonZeroUsize, sync::Arc};
 
 use quorumpay_wallet::{DateRange, DayTotals, Indexers, SearchFilter, VerifiedHistory};
 use serde_json::json;
 
-use super::row::Row;
+use super::{
+    reader::{HistoryReader, MAX_UNLISTED_LENGTH},
+    row::Row,
+    select_indexers,
+};
 use crate::{
     commands::wallet::{Session, SessionArguments, read_key},
     console::Console,
@@ -51,13 +58,30 @@ impl QueryArguments {
             .map_err(|error| CommandError::new(ErrorKind::Usage, error))
     }
 
+    /// Returns the payments that match `filter`, newest first, if the whole history is short and verified.
+    fn filter_history(
+        &self,
+        session: &Session,
+        filter: &SearchFilter,
+    ) -> CommandResult<Option<Vec<Row>>> {
+        let mut reader = HistoryReader::new(session, MAX_UNLISTED_LENGTH)?;
+        if self.accept_missing_history || !reader.may_be_short() {
+            return Ok(None);
+        }
+        let (mut rows, coverage) =
+            reader.list_rows(&select_indexers(session, self.indexer.as_deref())?)?;
+        rows.retain(|row| filter.matches_payment(&row.memo_bytes, row.date));
+        rows.sort_by_key(|row| Reverse(row.date));
+        Ok(coverage.is_complete.then_some(rows))
+    }
+
     /// Returns the result of `read` for the wallet's history, or with `filter` for that search.
     fn query_history<T>(
         &self,
+        session: &Session,
         filter: Option<SearchFilter>,
-        read: impl AsyncFnOnce(&Session, VerifiedHistory<Indexers>) -> anyhow::Result<T>,
+        read: impl AsyncFnOnce(VerifiedHistory<Indexers>) -> anyhow::Result<T>,
     ) -> CommandResult<T> {
-        let session = Session::open(&self.session)?;
         let (network, address) = (session.network.clone(), session.directory.get_address());
         let indexers = match &self.indexer {
             Some(url) => Indexers::from_urls(network, vec![(url.clone(), None)]),
@@ -74,7 +98,7 @@ impl QueryArguments {
         history.accepts_gap = self.accept_missing_history;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime
-            .block_on(read(&session, history))
+            .block_on(read(history))
             .map_err(|error| CommandError::new(ErrorKind::Unavailable, error))
     }
 }
@@ -83,7 +107,10 @@ pub fn print_payments(arguments: SearchArguments, console: Console) -> CommandRe
     let SearchArguments { reference, limit, query } = arguments;
     let filter = SearchFilter::new(reference.as_deref().map(str::as_bytes), query.parse_dates()?)
         .map_err(|error| CommandError::new(ErrorKind::Usage, error))?;
-    let mut rows = query.query_history(Some(filter), async |session, mut history| {
+    let session = Session::open(&query.session)?;
+    let verified = query.filter_history(&session, &filter)?;
+    let is_complete = verified.is_some();
+    let read_matches = async |mut history: VerifiedHistory<_>| {
         let mut rows = Vec::new();
         while rows.len() <= limit.get()
             && let Some(payments) = history.read_page().await?
@@ -91,21 +118,34 @@ pub fn print_payments(arguments: SearchArguments, console: Console) -> CommandRe
             rows.extend(payments.into_iter().map(|payment| Row::new(&session.network, payment)));
         }
         Ok(rows)
-    })?;
+    };
+    let mut rows =
+        verified.map_or_else(|| query.query_history(&session, Some(filter), read_matches), Ok)?;
     let is_truncated = rows.len() > limit.get();
     if is_truncated {
         rows.truncate(limit.get());
         console.print_notice(format_args!("more than {limit} payments match; raise --limit"));
     }
-    console.print_notice("each entry is verified, but the indexer can omit a match; `wallet history` checks for omissions");
+    if !is_complete {
+        console.print_notice("each entry is verified, but the indexer can omit a match; `wallet history --csv` checks for omissions");
+    }
     let text = join_lines(rows.iter().map(Row::to_string).collect());
-    Ok(console.print_result(&json!({ "entries": rows, "is_truncated": is_truncated }), text)?)
+    Ok(console.print_result(
+        &json!({ "entries": rows, "is_truncated": is_truncated, "is_complete": is_complete }),
+        text,
+    )?)
 }
 
 pub fn print_totals(arguments: QueryArguments, console: Console) -> CommandResult {
     let dates = arguments.parse_dates()?;
-    let days = arguments
-        .query_history(None, async |_, mut history| history.read_daily_totals(&dates).await)?;
+    let session = Session::open(&arguments.session)?;
+    let verified = arguments.filter_history(&session, &SearchFilter::new(None, dates.clone())?)?;
+    let days = match &verified {
+        Some(rows) => dates.sum_days(rows.iter().map(|row| (row.date, row.direction, row.amount))),
+        None => arguments.query_history(&session, None, async |mut history| {
+            history.read_daily_totals(&dates).await
+        })?,
+    };
     let format_day = |day: &DayTotals| {
         let DayTotals { date, credit_count, credit_amount, debit_count, debit_amount } = day;
         format!(
@@ -122,8 +162,10 @@ pub fn print_totals(arguments: QueryArguments, console: Console) -> CommandResul
             "debit_amount": day.debit_amount,
         })
     };
-    console.print_notice("these sums are the indexer's claim, and are not verified; `wallet history --csv` verifies each entry");
-    let document = json!({ "days": Vec::from_iter(days.iter().map(convert_day)) });
+    if verified.is_none() {
+        console.print_notice("these sums are the indexer's claim, and are not verified; `wallet history --csv` verifies each entry");
+    }
+    let document = json!({ "days": Vec::from_iter(days.iter().map(convert_day)), "is_complete": verified.is_some() });
     Ok(console.print_result(&document, join_lines(days.iter().map(format_day).collect()))?)
 }
 
