@@ -39,5 +39,5 @@ payments that are still blocked: `backup_reports_no_payment_as_blocked_that_the_
 
 - No transfer names an expired key, so another device pays it when the user repeats it there: `known_issue_second_device_pays_a_key_that_has_expired_on_the_first`.
 - An address without a credit closes no slot: `known_issue_snapshot_makes_a_payment_that_was_cancelled_before_the_first_credit`. A copy with another identity [blocks it](backup-makes-a-refused-payment.md).
-- A store that has never seen another device still reports an unknown key as cancelled.
+- A store [still reports an unknown key as cancelled](key-is-ended-on-another-device.md) if the device that holds it has never paid.
 - A refusal, as for insufficient funds, leaves no marker, so such a snapshot can make that payment after a credit too.

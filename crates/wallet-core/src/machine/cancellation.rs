@@ -56,10 +56,12 @@ impl<S: Store> WalletMachine<S> {
     pub fn is_cancellation_running(&self, keys: &[IdempotencyKey]) -> bool {
         let is_signed = keys.iter().any(|key| self.state.queue.get_revoking_keys().contains(key));
         let is_verified = self.get_copy_status() == CopyStatus::Verified;
+        let is_newest_copy = self.copy_check.is_newest_copy(self.state.header.next_sequence);
         let awaits_evidence = |key| {
-            self.is_cancelling(key)
-                && self.lacks_unpaid_evidence(key)
-                && (is_verified || self.state.detached.get_entry(key).is_some())
+            self.lacks_cancellation_evidence(key)
+                && (is_verified
+                    || self.state.detached.get_entry(key).is_some()
+                    || (is_newest_copy && !self.is_cancelling(key)))
         };
         if self.revoker.has_attempts() && keys.iter().any(awaits_evidence) {
             return true;
@@ -75,6 +77,12 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
+    /// A key that the store lacks needs none once another device is known, because that decides its result.
+    fn lacks_cancellation_evidence(&self, key: &IdempotencyKey) -> bool {
+        self.lacks_unpaid_evidence(key)
+            && (self.is_cancelling(key) || !self.state.has_other_devices())
+    }
+
     /// Removes the payments with `keys` from [`Self::list_failed`].
     pub fn forget_failed(&mut self, keys: &[IdempotencyKey]) {
         keys.iter().for_each(|key| self.state.remove_failure(key));
@@ -85,6 +93,15 @@ impl<S: Store> WalletMachine<S> {
     /// [`Self::cancel_payments`] for the result once [`Self::is_cancellation_running`] is false.
     pub fn prepare_cancellation(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
         self.request_cancellation(keys);
+        // Another device may have paid such a key since the wallet's last request.
+        for key in keys {
+            if !self.is_cancelling(key)
+                && !self.lacks_unpaid_evidence(key)
+                && self.state.is_unknown_key(key)?
+            {
+                self.unpaid_reports.record_expiry(key.clone());
+            }
+        }
         self.revoker.start_attempts();
         // A newer copy may also have used a key that this store lacks.
         if keys.iter().any(|key| self.is_cancelling(key))
@@ -197,7 +214,11 @@ impl<S: Store> WalletMachine<S> {
             &PaymentEvent::Cancel { is_verified },
         );
         self.finish_unpaid_reports();
-        if keys.iter().any(|key| self.is_cancelling(key)) {
+        let is_unconfirmed = |key| {
+            self.is_cancelling(key)
+                || (is_verified && !selected.contains(key) && self.lacks_cancellation_evidence(key))
+        };
+        if keys.iter().any(is_unconfirmed) {
             return Err(WalletError::CancellationUnconfirmed(self.get_retry_reason()));
         }
         self.unblock_payments();

@@ -183,7 +183,8 @@ impl<S: Store> WalletMachine<S> {
 
     /// Starts a preflight or closes the slot, unless the wallet's next transfer is about to give the evidence.
     pub(super) fn request_unpaid_evidence(&mut self, now: Duration) {
-        if !self.unpaid_reports.is_waiting() || self.is_checking_copies() {
+        let is_newest_copy = self.copy_check.is_newest_copy(self.state.header.next_sequence);
+        if !self.unpaid_reports.is_waiting() || (self.is_checking_copies() && !is_newest_copy) {
             return;
         }
         self.revoker.record_action(now);
@@ -191,7 +192,11 @@ impl<S: Store> WalletMachine<S> {
         let is_transfer_enough = self.iter_next_outputs().next().is_some()
             && self.failure_count == 0
             && !(needs_marker && self.state.backups.needs_closed_slot);
-        if is_transfer_enough || self.is_revoking() || self.restore != RestoreState::NotNeeded {
+        if is_transfer_enough
+            || self.is_checking_copies()
+            || self.is_revoking()
+            || self.restore != RestoreState::NotNeeded
+        {
             return;
         }
         if needs_marker {

@@ -20,6 +20,7 @@ mod payments;
 mod preflights;
 mod pruning;
 mod queue_gaps;
+mod random_copies;
 mod refunds;
 mod repeats;
 mod restore;

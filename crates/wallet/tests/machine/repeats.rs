@@ -92,15 +92,19 @@ fn interrupted_payroll_drops_its_queued_rows_after_another_device_has_paid_the_r
     assert!(matches!(first.list_failed()[0].to_error(), WalletError::PossibleRepeat { .. }));
 }
 
-#[test]
-fn colliding_tags_do_not_stop_a_series_of_equal_amounts() {
+fn find_colliding_key(other_key: &str) -> String {
     let address = TestNetwork::derive_address(0);
     let compute_tag = |key: &str| {
         let [low, high, ..] = quorumpay_crypto::sha256(&[&address.0, key.as_bytes()]);
         [low, high & 0x7f]
     };
     let mut keys = (0..).map(|index| format!("order-{index}"));
-    let colliding_key = keys.find(|key| compute_tag(key) == compute_tag("c")).unwrap();
+    keys.find(|key| compute_tag(key) == compute_tag(other_key)).unwrap()
+}
+
+#[test]
+fn colliding_tags_do_not_stop_a_series_of_equal_amounts() {
+    let colliding_key = find_colliding_key("c");
     let (mut model, mut devices) = create_devices();
     for (device, key) in [(0, "a"), (1, "b"), (0, "c"), (1, &colliding_key)] {
         pay_key(&mut model, &mut devices[device], key).unwrap();
@@ -115,5 +119,23 @@ fn known_issue_second_device_pays_a_key_whose_amount_and_memo_have_changed() {
     assert!(
         !try_payment(&mut model, &mut second, &build_keyed_payment("order", 2, "b")),
         "known issue: a tag of 15 bits does not identify a key"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: two copies have built the same transfer")]
+fn known_issue_two_copies_get_receipts_for_one_payment_if_their_tags_collide() {
+    let (mut model, store) = (Model::new(100).with_agreement(), create_store(KeyOrigin::Generated));
+    let stores = [store.copy_with_identity(vec![1]), store];
+    let mut copies = stores.map(|store| model.open_machine(store).unwrap());
+    for (machine, key) in copies.iter_mut().zip(["a", &find_colliding_key("a")]) {
+        model.propose_payment(machine, &build_equal_payment(key), 0..0);
+    }
+    let results = copies.iter_mut().flat_map(|machine| model.run_machine(machine));
+    let receipt_count = results.filter(|(_, result)| result.is_ok()).count();
+    assert_eq!(
+        receipt_count,
+        model.certified.len(),
+        "known issue: two copies have built the same transfer"
     );
 }

@@ -433,3 +433,54 @@ fn store_with_a_new_number_makes_no_payment_that_its_copy_has_cancelled() {
     model.run_machine(&mut model.open_default(store));
     assert_eq!(model.get_paid_memos(), ["earlier", "b"]);
 }
+
+#[test]
+fn open_wallet_does_not_cancel_a_key_that_an_unseen_device_has_paid() {
+    for is_paid in [false, true] {
+        let (mut model, [store, other_store]) = defaults::create_phones();
+        let (mut owner, mut other) = (model.open_default(store), model.open_default(other_store));
+        pay_key(&mut model, &mut owner, "earlier").unwrap();
+        if is_paid {
+            pay_key(&mut model, &mut other, "a").unwrap();
+        }
+        let keys = ["a".parse().unwrap()];
+        owner.prepare_cancellation(&keys).unwrap();
+        while owner.is_cancellation_running(&keys) {
+            model.run_actions(&mut owner, 1).unwrap();
+        }
+        let result = owner.cancel_payments(&keys);
+        assert!(
+            matches!((is_paid, &result), (false, Ok(())) | (true, Err(WalletError::UnknownKey(_)))),
+            "{result:?}"
+        );
+    }
+}
+
+#[test]
+fn offline_cancellation_of_an_unknown_key_ends_as_unconfirmed() {
+    let mut model = Model::new(100);
+    let mut machine = model.open_default(create_store(KeyOrigin::Generated));
+    pay_key(&mut model, &mut machine, "earlier").unwrap();
+    model.set_down_count(3);
+    let keys = ["a".parse().unwrap()];
+    machine.prepare_cancellation(&keys).unwrap();
+    model.run_machine(&mut machine);
+    assert!(!machine.is_cancellation_running(&keys));
+    let result = machine.cancel_payments(&keys);
+    assert!(matches!(result, Err(WalletError::CancellationUnconfirmed(_))), "{result:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a device that has never paid leaves no trace")]
+fn known_issue_store_cancels_a_key_that_only_an_unseen_device_holds() {
+    let (mut model, [store, other_store]) = defaults::create_phones();
+    let (mut owner, mut other) = (model.open_default(store), model.open_default(other_store));
+    pay_key(&mut model, &mut owner, "earlier").unwrap();
+    other.enqueue(&[build_payment("a", 1)]).unwrap();
+    let result = model.cancel_payments(&mut owner, &["a"]);
+    model.run_machine(&mut other);
+    assert!(
+        result.is_err() || model.get_paid_memos() == ["earlier"],
+        "known issue: a device that has never paid leaves no trace"
+    );
+}

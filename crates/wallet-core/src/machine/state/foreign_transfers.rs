@@ -39,7 +39,7 @@ impl<S: Store> State<S> {
     }
 
     /// Returns whether the store has seen a transfer of another device, or a restore has drawn its number.
-    pub(super) fn has_other_devices(&self) -> bool {
+    pub fn has_other_devices(&self) -> bool {
         let is_drawn = self.is_number_automatic
             && self.device.is_some_and(|each| each.number != INITIAL_NUMBER);
         is_drawn || !self.tag_prefix_lengths.is_empty()
@@ -53,6 +53,15 @@ impl<S: Store> State<S> {
         }
         let read_revision = || self.staged.read(&self.store, StoreKey::Cancellation(key));
         Ok(self.foreign_revision > 0 && read_revision()? != Some(self.foreign_revision))
+    }
+
+    /// Returns whether the store has no trace of `key`, nor of another device that may have it.
+    pub fn is_unknown_key(&self, key: &IdempotencyKey) -> Result<bool, WalletError> {
+        let read_cancellation =
+            || self.staged.read::<Sequence>(&self.store, StoreKey::CancellationSequence(key));
+        Ok(!self.has_other_devices()
+            && self.read_stored_number(key)?.is_none()
+            && read_cancellation()?.is_none())
     }
 
     pub fn is_foreign_output(&self, output: &Output) -> Result<bool, WalletError> {
