@@ -5,6 +5,7 @@ mod contention;
 mod preflights;
 mod replay;
 mod report;
+mod threads;
 mod traffic;
 mod validator;
 
@@ -49,6 +50,12 @@ struct Options {
     /// The share of each of those cores that a real-time thread takes
     #[arg(long, default_value_t = 25, value_parser = value_parser!(u8).range(..=90))]
     steal_percent: u8,
+    /// The duration of each of its bursts is uniform between 0 and this
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u64).range(1..))]
+    max_burst_ms: u64,
+    /// Pin each of the validator's threads to one core, so that a burst stops it as a hypervisor would
+    #[arg(long)]
+    pin_threads: bool,
     /// The gateways' `coordinate_hints`. By default, they send hints while the validator asks for them
     #[arg(long)]
     hints: Option<bool>,
@@ -82,8 +89,14 @@ fn main() -> Result<()> {
     let connections =
         runtime.block_on(replay::Connections::open(&validator.network, options.hints))?;
 
-    let contention = Contention::start(&options.cores, options.steal_percent)?;
+    if options.pin_threads {
+        contention::pin_threads(validator.get_process_id()?, &options.cores)?;
+    }
+    let max_burst_duration = Duration::from_millis(options.max_burst_ms);
+    let contention = Contention::start(&options.cores, options.steal_percent, max_burst_duration)?;
     let initial_cpu_time = validator.read_cpu_time()?;
+    let measurement =
+        threads::start_measurement(validator.get_process_id()?, traffic.measured_interval.clone());
     let outcomes = replay::run_replay(&runtime, &traffic, &connections, relay_connection);
     let outcomes = outcomes.map_err(|error| validator.add_log(error))?;
     let cpu_time = validator.read_cpu_time()? - initial_cpu_time;
@@ -98,6 +111,8 @@ fn main() -> Result<()> {
     let violations = runtime.block_on(audit);
     ensure!(violations.is_empty(), "the audit failed: {}", violations.join("; "));
 
-    println!("{}", report::build_report(&options, &traffic, &outcomes, cpu_time));
+    let mut report = report::build_report(&options, &traffic, &outcomes, cpu_time);
+    report["threads"] = measurement.join().expect("the measurement does not panic")?;
+    println!("{report}");
     Ok(())
 }

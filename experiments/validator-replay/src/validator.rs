@@ -123,9 +123,13 @@ impl Validator {
         }
     }
 
+    pub fn get_process_id(&self) -> Result<i32> {
+        Ok(self.process.id().try_into()?)
+    }
+
     /// Returns the user and system time of all threads.
     pub fn read_cpu_time(&self) -> Result<Duration> {
-        let stat = procfs::process::Process::new(self.process.id().try_into()?)?.stat()?;
+        let stat = procfs::process::Process::new(self.get_process_id()?)?.stat()?;
         Ok(Duration::from_secs(stat.utime + stat.stime) / procfs::ticks_per_second() as u32)
     }
 
