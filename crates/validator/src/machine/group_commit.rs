@@ -18,7 +18,8 @@ use super::{
     work::checkpoint_builder::estimate_checkpoint_bytes,
 };
 
-/// The longest time from one sync to the next while anything waits.
+/// The longest time from one sync to the next while anything waits. It triples while a listed gateway's vote is
+/// imminent, which would otherwise wait for that commit.
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a vote waits to share its commit with batches that have arrived: about one commit.
 const MAX_VOTE_DELAY: Duration = Duration::from_millis(1);
@@ -90,7 +91,11 @@ impl GroupCommit {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.withheld.is_empty() && self.commits.get_running_count() == 0
+        self.withheld.is_empty() && !self.has_running_commit()
+    }
+
+    pub fn has_running_commit(&self) -> bool {
+        self.commits.get_running_count() > 0
     }
 
     pub fn is_backlogged(&self, ledger: &Ledger) -> bool {
@@ -98,8 +103,13 @@ impl GroupCommit {
     }
 
     /// Returns when the next commit is due, if one is needed and can start. `has_gateway_work`
-    /// says that more votes for listed gateways are about to join it.
-    pub fn get_commit_time(&self, ledger: &Ledger, has_gateway_work: bool) -> Option<Duration> {
+    /// says that more votes for listed gateways are about to join it, and `has_gateway_job` that a job verifies some.
+    pub fn get_commit_time(
+        &self,
+        ledger: &Ledger,
+        has_gateway_work: bool,
+        has_gateway_job: bool,
+    ) -> Option<Duration> {
         let changes = ledger.get_log().get_changes();
         if self.is_blocked(ledger) || (self.withheld.is_empty() && changes.is_empty()) {
             return None;
@@ -110,7 +120,9 @@ impl GroupCommit {
         let can_wait =
             !changes.log.is_empty() && self.get_backlog_bytes(ledger) < MAX_BACKLOG_BYTES;
         let last_sync_time = self.last_sync_time.filter(|_| can_wait);
-        Some(last_sync_time.map_or(Duration::ZERO, |time| time + MAX_COMMIT_INTERVAL))
+        let interval =
+            MAX_COMMIT_INTERVAL * if has_gateway_work || has_gateway_job { 3 } else { 1 };
+        Some(last_sync_time.map_or(Duration::ZERO, |time| time + interval))
     }
 
     pub fn can_start_snapshot(&self, ledger: &Ledger) -> bool {

@@ -20,10 +20,14 @@ use super::{
     },
 };
 
+/// The admission cost of about 1,700 payments or 3,500 preflights, which take 1 to 3 ms.
+pub(super) const MAX_SHORT_JOB_COST: usize = 256 << 10;
+
 /// Hashing, verification or an archive read, which any thread may run in any order.
 pub struct Job {
     class: TrafficClass,
     gateway: Option<ClientId>,
+    is_short: bool,
     work: Box<dyn FnOnce() -> JobResult + Send>,
 }
 
@@ -32,12 +36,22 @@ impl Job {
         class: TrafficClass,
         work: impl FnOnce() -> JobResult + Send + 'static,
     ) -> Self {
-        Self { class, gateway: None, work: Box::new(work) }
+        Self { class, gateway: None, is_short: false, work: Box::new(work) }
     }
 
     /// Marks the job as the work of one listed gateway alone.
     pub(super) fn assign_gateway(self, gateway: Option<ClientId>) -> Self {
         Self { gateway, ..self }
+    }
+
+    /// Declares that the job does no I/O, and serves requests whose admission costs add up to `cost`.
+    pub(super) fn assign_cost(self, cost: usize) -> Self {
+        Self { is_short: self.class == TrafficClass::Gateway && cost < MAX_SHORT_JOB_COST, ..self }
+    }
+
+    /// Returns whether it is a listed gateway's job that the thread of the state machine may run itself.
+    pub fn is_short(&self) -> bool {
+        self.is_short
     }
 
     pub fn get_gateway(&self) -> Option<ClientId> {
@@ -56,6 +70,10 @@ impl Job {
 pub struct Completion(pub(super) TrafficClass, pub(super) JobResult);
 
 impl Completion {
+    pub fn get_class(&self) -> TrafficClass {
+        self.0
+    }
+
     pub fn is_checkpoint_step(&self) -> bool {
         matches!(self.1, JobResult::Checkpoint(_) | JobResult::Download(..))
     }

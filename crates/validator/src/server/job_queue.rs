@@ -1,31 +1,52 @@
 //! The queue of one pool of workers. Each listed gateway's own jobs take turns with all others.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    thread::{self, Thread},
+};
 
-use flume::{Receiver, Sender, unbounded};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::{ClientId, Job, round_robin::RoundRobin};
 
-type Jobs = Arc<Mutex<RoundRobin<Option<ClientId>, Job>>>;
+#[derive(Default)]
+struct Queue {
+    jobs: RoundRobin<Option<ClientId>, Job>,
+    /// The last of them gets the next job, because its buffers are the likeliest to be in a cache.
+    idle_workers: Vec<Thread>,
+    is_closed: bool,
+}
 
-/// The channel has one message for each job.
 #[derive(Clone)]
-pub struct JobSender(Jobs, Sender<()>);
+pub struct JobSender(Arc<CloseGuard>);
+
+struct CloseGuard(Arc<Mutex<Queue>>);
 
 /// An iterator that ends with the last [`JobSender`].
 #[derive(Clone)]
-pub struct JobReceiver(Jobs, Receiver<()>);
+pub struct JobReceiver(Arc<Mutex<Queue>>);
 
 pub fn create_job_queue() -> (JobSender, JobReceiver) {
-    let (jobs, (sender, receiver)) = (Jobs::default(), unbounded());
-    (JobSender(jobs.clone(), sender), JobReceiver(jobs, receiver))
+    let queue = Arc::<Mutex<Queue>>::default();
+    (JobSender(CloseGuard(queue.clone()).into()), JobReceiver(queue))
 }
 
 impl JobSender {
     pub fn send_job(&self, job: Job) {
-        self.0.lock().push_back(job.get_gateway(), job);
-        self.1.send(()).ok();
+        let mut queue = self.0.0.lock();
+        queue.jobs.push_back(job.get_gateway(), job);
+        if let Some(worker) = queue.idle_workers.pop() {
+            drop(queue);
+            worker.unpark();
+        }
+    }
+}
+
+impl Drop for CloseGuard {
+    fn drop(&mut self) {
+        let mut queue = self.0.lock();
+        queue.is_closed = true;
+        queue.idle_workers.iter().for_each(Thread::unpark);
     }
 }
 
@@ -33,7 +54,17 @@ impl Iterator for JobReceiver {
     type Item = Job;
 
     fn next(&mut self) -> Option<Job> {
-        self.1.recv().ok()?;
-        self.0.lock().pop_ready(|_| true)
+        let mut queue = self.0.lock();
+        loop {
+            let job = queue.jobs.pop_ready(|_| true);
+            if job.is_some() || queue.is_closed {
+                return job;
+            }
+            let current = thread::current();
+            queue.idle_workers.push(current.clone());
+            MutexGuard::unlocked(&mut queue, thread::park);
+            // The wake-up may be spurious.
+            queue.idle_workers.retain(|worker| worker.id() != current.id());
+        }
     }
 }

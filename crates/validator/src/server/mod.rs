@@ -21,6 +21,7 @@ mod listed_gateways;
 mod load_meters;
 mod monitoring;
 mod refusal_queue;
+mod rounds;
 mod router;
 mod scrubbing;
 mod senders;
@@ -43,6 +44,7 @@ use quorumpay_service::{
 use tokio::{
     runtime::{Builder, Runtime},
     sync::watch,
+    task::unconstrained,
 };
 
 use self::{
@@ -135,7 +137,12 @@ fn run_server(config: &Config, config_path: Option<&Path>) -> Result<()> {
         let (load, idle_load) = (socket_load.clone(), socket_load.clone());
         let mut builder = Builder::new_multi_thread();
         builder.on_thread_unpark(move || load.record_wake_up(index, Instant::now()));
-        builder.on_thread_park(move || idle_load.record_idle(index));
+        let (inboxes, interval) = (threads.get_inboxes().clone(), state.pacer.interval.clone());
+        builder.on_thread_park(move || {
+            let busy_time = idle_load.record_idle(index, Instant::now());
+            inboxes.flush_listed_inputs();
+            thread::sleep(interval.get_duration().saturating_sub(busy_time));
+        });
         start_thread("gateways", builder)
     };
     let gateway_threads =
@@ -145,7 +152,8 @@ fn run_server(config: &Config, config_path: Option<&Path>) -> Result<()> {
     if state_runtime.is_some() {
         lower_thread_priority(BACKGROUND_NICENESS);
     }
-    let state = state_runtime.as_ref().unwrap_or(&runtime).spawn(state.run());
+    // A round may write more replies than the task's budget allows.
+    let state = state_runtime.as_ref().unwrap_or(&runtime).spawn(unconstrained(state.run()));
     let serve = async {
         tokio::select! {
             result = connections.serve(config, gateway_keys, &settings.key, threads.get_inboxes(), &gateway_threads) => result?,

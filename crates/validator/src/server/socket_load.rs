@@ -25,8 +25,10 @@ impl SocketLoad {
         self.wake_times[thread_index].store((now - self.start_time).as_nanos() as u64, Relaxed);
     }
 
-    pub fn record_idle(&self, thread_index: usize) {
-        self.wake_times[thread_index].store(IDLE, Relaxed);
+    /// Returns the time since the thread's wake-up.
+    pub fn record_idle(&self, thread_index: usize, now: Instant) -> Duration {
+        let wake_time = Duration::from_nanos(self.wake_times[thread_index].swap(IDLE, Relaxed));
+        (now - self.start_time).saturating_sub(wake_time)
     }
 
     /// Returns whether a thread has had unread requests for [`VOTE_BACKLOG_DELAY`] without a pause.
@@ -49,7 +51,7 @@ mod tests {
         load.record_wake_up(1, end);
         assert!(!load.has_backlog(end - Duration::from_millis(1)));
         assert!(load.has_backlog(end));
-        load.record_idle(0);
+        assert_eq!(load.record_idle(0, end), VOTE_BACKLOG_DELAY);
         assert!(!load.has_backlog(end));
     }
 }

@@ -14,11 +14,12 @@ use super::{
     input::{Input, Inputs, ReceiptTimer},
     load_meters::{BacklogHistory, UsageMeter},
     monitoring::StatusReporter,
+    rounds::RoundPacer,
     router::Router,
     side_budget::SideClass,
     socket_load::SocketLoad,
 };
-use crate::{Commit, Effect, Event, Job, TrafficClass, Validator};
+use crate::{Commit, Effect, Event, Job, Load, TrafficClass, Validator};
 
 /// Jobs, replies and the commit are released after this time, even if more steps are ready.
 const MAX_TURN_DURATION: Duration = Duration::from_micros(300);
@@ -40,6 +41,9 @@ pub struct StateTask {
     /// Whether it shares its thread with the connections, and verifies the listed gateways' batches.
     pub is_single_threaded: bool,
     pub clock: Clock,
+    pub pacer: RoundPacer,
+    /// When a single thread reads its sockets again.
+    pub round_end_time: Duration,
     /// Set by [`Input::Stop`].
     pub stop_deadline: Option<Duration>,
 }
@@ -53,14 +57,15 @@ impl StateTask {
         loop {
             self.run_turn(first_input.take());
             let mut jobs = self.release_effects();
-            if self.is_single_threaded {
-                own_jobs
-                    .extend(jobs.extract_if(.., |job| job.get_class() == TrafficClass::Gateway));
-            }
+            let is_own_job = |job: &mut Job| match self.is_single_threaded {
+                true => job.get_class() == TrafficClass::Gateway,
+                false => job.is_short() && self.pacer.can_run_job(),
+            };
+            own_jobs.extend(jobs.extract_if(.., is_own_job));
             self.router.start_jobs(jobs);
-            first_input = own_jobs.pop_front().map(|job| Input::Event(Event::Completed(job.run())));
 
             let now = self.clock.now();
+            self.pacer.record_time(now, true);
             let mut load = self.validator.get_load(now);
             let has_backlog = load.has_vote_backlog || self.socket_load.has_backlog(Instant::now());
             load.has_vote_backlog = backlog_history.record_backlog(now, has_backlog);
@@ -76,16 +81,49 @@ impl StateTask {
             if self.stop_deadline.is_some_and(|time| self.validator.is_idle() || now >= time) {
                 return;
             }
-            let wake_time = self.validator.get_next_timeout();
-            if first_input.is_none() && self.inputs.is_empty() && now < wake_time {
-                tokio::select! {
-                    input = self.inputs.receive_input() => first_input = input,
-                    () = sleep_until(self.clock.to_instant(wake_time)) => {}
-                }
-            } else {
-                yield_now().await;
+            first_input = self.wait_for_work(now, !own_jobs.is_empty(), load).await;
+            if let Some(job) = own_jobs.pop_front() {
+                first_input = Some(Input::Event(Event::Completed(job.run())));
             }
         }
+    }
+
+    /// Returns once there is work, with the input that has ended a wait without a round. Within a round, requests and
+    /// timers wait for its end or for an urgent event, and a single thread runs no other task.
+    async fn wait_for_work(
+        &mut self,
+        mut now: Duration,
+        has_own_job: bool,
+        load: Load,
+    ) -> Option<Input> {
+        let wake_time = if has_own_job { now } else { self.validator.get_next_timeout() };
+        let end_time = match self.is_single_threaded {
+            true => self.round_end_time,
+            false => now + self.pacer.interval.get_duration(),
+        };
+        if self.inputs.is_empty() && now < wake_time.min(end_time) {
+            // These proceed in steps, each of which would otherwise take a round.
+            let is_any_event_urgent = load.is_catching_up || self.validator.is_installing();
+            self.inputs.block_until(self.clock.to_instant(end_time).into(), is_any_event_urgent);
+            now = self.clock.now();
+            self.pacer.record_time(now, false);
+        }
+        if now < end_time {
+            return None;
+        }
+        let mut input = None;
+        if self.inputs.is_empty() && now < wake_time {
+            tokio::select! {
+                received = self.inputs.receive_input() => input = received,
+                () = sleep_until(self.clock.to_instant(wake_time)) => {}
+            }
+            now = self.clock.now();
+            self.pacer.record_time(now, false);
+        } else {
+            yield_now().await;
+        }
+        self.round_end_time = now + self.pacer.interval.get_duration();
+        input
     }
 
     /// Alternates inputs and steps, until there are none or [`MAX_TURN_DURATION`] has passed.
@@ -94,7 +132,7 @@ impl StateTask {
         let end_time = now + MAX_TURN_DURATION;
         self.validator.set_unix_time(read_unix_time());
         loop {
-            self.inputs.start_round();
+            self.inputs.renew_quotas();
             while let Some(input) = first_input.take().or_else(|| self.inputs.take_queued()) {
                 self.handle_input(now, input);
                 now = self.charge_time(now);
@@ -138,15 +176,20 @@ impl StateTask {
         }
     }
 
-    /// Starts the commit that is due, sends the replies, and returns the jobs.
+    /// Sends the replies, starts the commit that is due, and returns the jobs.
     fn release_effects(&mut self) -> Vec<Job> {
-        let (now, mut actions) = (self.clock.now(), Vec::new());
+        let (now, mut actions, mut commit) = (self.clock.now(), Vec::new(), None);
         while let Some(effect) = self.validator.poll_effect(now) {
             match effect {
                 Effect::Action(action) => actions.push(action),
-                Effect::Commit(commit) => drop(self.commits.send(commit)),
+                Effect::Commit(due) => commit = Some(due),
             }
         }
-        self.router.send_replies(actions)
+        // The commit's replies to reads must not overtake those of the previous one.
+        let jobs = self.router.send_replies(actions);
+        if let Some(commit) = commit {
+            self.commits.send(commit).ok();
+        }
+        jobs
     }
 }

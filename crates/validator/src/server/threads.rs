@@ -18,6 +18,7 @@ use super::{
     input::{EventInbox, Inboxes, Input, create_queues},
     job_queue::{JobReceiver, create_job_queue},
     monitoring::StatusReporter,
+    rounds::RoundPacer,
     router::Router,
     scrubbing::run_scrub,
     side_budget::{SideBudget, SideClass},
@@ -90,6 +91,7 @@ impl Threads {
             let (committer, commits) = (committer.clone(), commit_receiver.clone());
             threads.spawn("store", move |inbox| committer.run_commits(&commits, inbox))?;
         }
+        let clock = Clock::new();
         let state = StateTask {
             validator,
             inputs,
@@ -99,7 +101,9 @@ impl Threads {
             status_reporter: StatusReporter::new(readiness, disk_health),
             socket_load,
             is_single_threaded: settings.worker_count == 0,
-            clock: Clock::new(),
+            clock,
+            pacer: RoundPacer::new(clock.now()),
+            round_end_time: Duration::ZERO,
             stop_deadline: None,
         };
         Ok((threads, state))

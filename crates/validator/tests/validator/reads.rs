@@ -1,7 +1,7 @@
 //! Reads, which jobs evaluate while the state machine continues.
 
 use quorumpay_protocol::{
-    AccountState, Amount, Incarnation, Sequence, Signed, ValidatorIndex,
+    AccountState, Amount, Batch, Incarnation, Sequence, Signed, ValidatorIndex,
     message::{Envelope, ReadRequest, Rejection, Request, Response},
     testing::TestNetwork,
 };
@@ -70,7 +70,14 @@ impl ManualHost {
 
     fn finish_commit(&mut self) {
         let commit = self.commit.take().expect("a commit is running");
-        self.cluster.nodes[0].get_components().store.commit(commit).unwrap();
+        let committed = self.cluster.nodes[0].get_components().store.commit(commit).unwrap();
+        for action in committed.actions {
+            if let Action::Reply(reply) = action
+                && let body @ Response::Accounts(_) = reply.response.body
+            {
+                self.read_replies.push(body);
+            }
+        }
         self.deliver_event(Event::Committed);
     }
 
@@ -88,7 +95,7 @@ impl ManualHost {
         while validator.run_step(now) {}
         while let Some(effect) = validator.poll_effect(now) {
             match effect {
-                // The other replies are part of a commit.
+                // Only replies to reads can leave outside a commit.
                 Effect::Action(Action::Reply(reply)) => self.read_replies.push(reply.response.body),
                 Effect::Action(Action::Job(job)) => self.completions.push(job.run()),
                 Effect::Commit(commit) => self.commit = Some(commit),
@@ -142,6 +149,26 @@ fn read_is_repeated_after_a_change_of_the_view() {
     host.deliver_event(Event::Completed(completion));
     host.finish_all_commits();
     assert_eq!(host.read_replies, [build_reply(BALANCE + 1, 0, 1)]);
+}
+
+#[test]
+fn reply_leaves_with_the_commit_that_it_waits_for_unless_an_earlier_one_runs() {
+    let mut host = ManualHost::start();
+    let [first, second] = [0, 1].map(|account| host.evaluate_read(account));
+    let test = &host.cluster.test;
+    let batch = Batch { transfers: vec![test.sign_transfer(0, 0, &[(1, 1)])] };
+    host.submit_request(Request::Vote(batch.into()));
+    let node = &mut host.cluster.nodes[0];
+    let (now, vote) = (node.get_time(), host.completions.pop().unwrap());
+    node.get_components().validator.handle_event(now, Event::Completed(vote));
+    host.deliver_event(Event::Completed(first));
+    host.deliver_event(Event::Completed(second));
+
+    let commit = host.commit.take().unwrap();
+    let committed = host.cluster.nodes[0].get_components().store.commit(commit).unwrap();
+    assert_eq!((committed.actions.len(), host.read_replies.len()), (2, 0));
+    host.deliver_event(Event::Committed);
+    assert_eq!(host.read_replies, [build_reply(BALANCE, 0, 0)]);
 }
 
 #[test]

@@ -19,12 +19,12 @@ use crate::machine::{
     client::TrafficClass,
     context::{Context, Outbox},
     durable::CommitBarrier,
-    job::{Job, JobResult},
+    job::{Job, JobResult, MAX_SHORT_JOB_COST},
     sentinels,
     signer::Signer,
 };
 
-/// The admission cost at which a job takes no further read: 2,000 addresses or 32 signatures, which take
+/// The admission cost at which a job of side traffic takes no further read: 2,000 addresses or 32 signatures, which take
 /// under a millisecond.
 const TARGET_JOB_COST: usize = 64 << 10;
 
@@ -126,23 +126,33 @@ impl AccountReads {
         self.staged[class as usize].push_back(PendingRead { permit, evaluate: Box::new(evaluate) });
     }
 
-    /// Hands the staged reads to the workers.
-    pub fn dispatch_reads(&mut self, context: &mut Context) {
+    /// Starts jobs for the staged reads. Those of listed gateways wait for further ones while `has_gateway_task`,
+    /// until they fill a job.
+    pub fn dispatch_reads(&mut self, context: &mut Context, has_gateway_task: bool) {
         for (class, staged) in TrafficClass::ALL.into_iter().zip(&mut self.staged) {
+            let (target_cost, can_wait) = match class {
+                TrafficClass::Gateway => (MAX_SHORT_JOB_COST, has_gateway_task),
+                _ => (TARGET_JOB_COST, false),
+            };
             while !staged.is_empty() {
-                let (mut reads, mut cost) = (Vec::new(), 0);
-                while cost < TARGET_JOB_COST
-                    && let Some(read) = staged.pop_front()
+                let (mut read_count, mut cost) = (0, 0);
+                while cost < target_cost
+                    && let Some(read) = staged.get(read_count)
                 {
                     cost += read.permit.cost;
-                    reads.push(read);
+                    read_count += 1;
                 }
+                if can_wait && cost < target_cost {
+                    break;
+                }
+                let reads = Vec::from_iter(staged.drain(..read_count));
                 let (mut state, generation) =
                     (ReadState::new(context, &self.reported), self.reported.start_job());
-                context.outbox.start_job(Job::new(class, move || {
+                let work = move || {
                     let results = reads.into_iter().map(|read| state.evaluate_read(read));
                     JobResult::Reads(generation, results.collect())
-                }));
+                };
+                context.outbox.start_job(Job::new(class, work).assign_cost(cost));
             }
         }
     }
@@ -205,6 +215,16 @@ impl AccountReads {
         } else {
             let barrier = group_commit.create_barrier(&context.ledger);
             self.uncommitted.push_back((barrier, permit, result.response));
+        }
+    }
+
+    /// Adds the waiting replies to the commit that starts now, so that they share a write with its votes. They stay
+    /// while an earlier commit runs, which keeps their order.
+    pub fn join_commit(&mut self, outbox: &mut Outbox) {
+        if !outbox.group_commit.has_running_commit() {
+            for (_, permit, response) in self.uncommitted.drain(..) {
+                outbox.queue_reply_after_commit(permit, response);
+            }
         }
     }
 

@@ -29,15 +29,12 @@ use crate::machine::{
 
 /// Beyond this many signatures, a larger job gains little per signature and adds latency.
 const TARGET_JOB_TRANSFERS: usize = 2048;
-/// This many go to an idle worker at once, so that a backlog is verified in parallel. A signature costs a
-/// fifth less among 768 than among 256.
-const MIN_PARALLEL_JOB_TRANSFERS: usize = 768;
+/// This many go to an idle worker at once, so that a backlog is verified in parallel. It exceeds a round of 4 ms at
+/// 300,000 transfers/s. A signature costs a third less among 1,536 than among 384.
+const MIN_PARALLEL_JOB_TRANSFERS: usize = 1536;
 /// How long staged batches wait for the other ready tasks of their class, which may be further batches. Under an
 /// overload of reads or preflights there is always such a task.
 const MAX_STAGING_DELAY: Duration = Duration::from_millis(50);
-/// While the validator lacks CPU time, smaller jobs start at most this often. Batches then share a
-/// multi-scalar multiplication and a commit (journal/prepared-batches.md).
-const HIGH_LOAD_JOB_INTERVAL: Duration = Duration::from_millis(4);
 /// Unlisted clients send batches of one. Collecting them lets them share one multi-scalar
 /// multiplication, which makes a signature several times cheaper, and the wake-ups of their jobs. Each
 /// batch of a job delays the next job by this much, so the interval grows above 2,000 batches/s.
@@ -99,7 +96,11 @@ impl VotePipeline {
     /// Returns whether requests of this class wait for the state machine or for a worker, and so will soon
     /// have votes.
     pub fn has_waiting_work(&self, scheduler: &Scheduler) -> bool {
-        scheduler.has_ready_task(self.class) || (!self.staged.is_empty() && !self.load.is_high())
+        scheduler.has_ready_task(self.class) || !self.staged.is_empty()
+    }
+
+    pub fn has_running_job(&self) -> bool {
+        !self.running_jobs.is_empty()
     }
 
     /// Returns when the staged batches go to a worker, if they wait for nothing else.
@@ -137,15 +138,14 @@ impl VotePipeline {
         self.running_jobs.insert(serial);
         if self.class == TrafficClass::Public {
             self.next_dispatch_time = context.now + compute_public_interval(staged.len() as u32);
-        } else if self.load.is_high() {
-            self.next_dispatch_time = context.now + HIGH_LOAD_JOB_INTERVAL;
         }
         let network = context.signer.network.clone();
         let accounts = context.ledger.get_accounts().get_shared_finder().clone();
+        let cost = staged.iter().map(|batch| batch.permit.cost).sum();
         let work = move || {
             JobResult::Batches(serial, verify_batches(&network, &accounts.get_latest(), staged))
         };
-        context.outbox.start_job(Job::new(self.class, work));
+        context.outbox.start_job(Job::new(self.class, work).assign_cost(cost));
     }
 
     /// Votes on the batches of the job `serial`, if the validator is still available for that.

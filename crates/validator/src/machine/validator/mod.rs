@@ -191,6 +191,8 @@ impl Validator {
         }
         for pipeline in &mut self.vote_pipelines {
             if pipeline.get_dispatch_time(&self.scheduler).is_some_and(|time| time <= now) {
+                // A host that runs both jobs in this order can answer the reads with the votes' commit.
+                self.account_reads.dispatch_reads(&mut self.context, false);
                 pipeline.dispatch_batches(&mut self.context);
                 return true;
             }
@@ -225,7 +227,8 @@ impl Validator {
 
     /// Returns the next thing that the host must do.
     pub fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
-        self.account_reads.dispatch_reads(&mut self.context);
+        let has_gateway_task = self.scheduler.has_ready_task(TrafficClass::Gateway);
+        self.account_reads.dispatch_reads(&mut self.context, has_gateway_task);
         self.archive_server.dispatch_queries(&mut self.context.outbox);
         if let Some(action) = self.context.outbox.pop_action() {
             return Some(Effect::Action(action));
@@ -234,6 +237,7 @@ impl Validator {
         let installation = self.prepare_installation();
         let Context { ledger, rng, outbox, .. } = &mut self.context;
         outbox.stage_times.start_commit();
+        self.account_reads.join_commit(outbox);
         let watermark = self.recovery.get_watermark_update();
         let commit = outbox.group_commit.start_commit(now, ledger, watermark, installation, rng);
         Some(Effect::Commit(commit))
@@ -301,6 +305,11 @@ impl Validator {
         self.certificate_pipeline.sync_state.is_initial_catch_up_pending(self.context.now)
     }
 
+    /// Returns whether all commits wait for the snapshot of an installed checkpoint.
+    pub fn is_installing(&self) -> bool {
+        self.context.outbox.group_commit.is_installing
+    }
+
     /// Returns whether every admitted request has been answered.
     pub fn is_idle(&self) -> bool {
         self.context.outbox.is_idle()
@@ -340,7 +349,12 @@ impl Validator {
     fn get_commit_time(&self) -> Option<Duration> {
         let gateway_pipeline = &self.vote_pipelines[TrafficClass::Gateway as usize];
         let has_gateway_work = gateway_pipeline.has_waiting_work(&self.scheduler);
-        self.context.outbox.group_commit.get_commit_time(&self.context.ledger, has_gateway_work)
+        let Context { ledger, outbox, .. } = &self.context;
+        outbox.group_commit.get_commit_time(
+            ledger,
+            has_gateway_work,
+            gateway_pipeline.has_running_job(),
+        )
     }
 
     fn admit_request(&mut self, IncomingRequest { client, id, cost, body }: IncomingRequest) {
