@@ -114,20 +114,60 @@ pub fn compute_root(domain: Domain, mut level: Vec<Hash>) -> Hash {
 pub fn compute_path_root(
     domain: Domain,
     leaf_count: usize,
+    leaf: (usize, Hash),
+    path: &[Hash],
+) -> Option<Hash> {
+    fold_path(leaf_count, leaf, path, |_, [left, right]| domain.hash(&[left, right]))
+}
+
+/// The last hash at each height. The paths of adjacent leaves join after two levels on average, and so repeat the others.
+#[derive(Debug)]
+pub struct PathCache {
+    domain: Domain,
+    /// Two children and their parent.
+    entries: Vec<Option<[Hash; 3]>>,
+}
+
+impl PathCache {
+    pub fn new(domain: Domain) -> Self {
+        Self { domain, entries: Vec::new() }
+    }
+
+    /// Returns the same as [`compute_path_root`].
+    pub fn compute_root(
+        &mut self,
+        leaf_count: usize,
+        leaf: (usize, Hash),
+        path: &[Hash],
+    ) -> Option<Hash> {
+        fold_path(leaf_count, leaf, path, |height, [left, right]| {
+            self.entries.resize(self.entries.len().max(height + 1), None);
+            let entry = &mut self.entries[height];
+            entry.take_if(|[cached_left, cached_right, _]| {
+                cached_left != left || cached_right != right
+            });
+            entry.get_or_insert_with(|| [*left, *right, self.domain.hash(&[left, right])])[2]
+        })
+    }
+}
+
+fn fold_path(
+    leaf_count: usize,
     (mut index, mut node): (usize, Hash),
     path: &[Hash],
+    mut hash_children: impl FnMut(usize, [&Hash; 2]) -> Hash,
 ) -> Option<Hash> {
     if index >= leaf_count {
         return None;
     }
-    let (mut width, mut path) = (leaf_count, path.iter());
+    let (mut width, mut height, mut path) = (leaf_count, 0, path.iter());
     while width > 1 {
         if index % 2 == 1 {
-            node = domain.hash(&[path.next()?, &node]);
+            node = hash_children(height, [path.next()?, &node]);
         } else if index + 1 < width {
-            node = domain.hash(&[&node, path.next()?]);
+            node = hash_children(height, [&node, path.next()?]);
         }
-        (index, width) = (index / 2, width.div_ceil(2));
+        (index, width, height) = (index / 2, width.div_ceil(2), height + 1);
     }
     (path.len() == 0).then_some(node)
 }
@@ -191,6 +231,31 @@ mod tests {
                 assert!((0..32).all(|other| is_valid(other, &path) == (other == index)));
                 assert!(!is_valid(index, &[&path[..], &[leaf]].concat()));
             }
+        }
+    }
+
+    #[test]
+    fn cached_root_equals_the_uncached_one_after_any_other_path() {
+        let (domain, leaf_count) = (Domain::PreflightNode, 11);
+        let leaves = Vec::from_iter((0..leaf_count).map(|index| [index as u8; 32]));
+        let tree = MerkleTree::build(domain, leaves.iter().copied());
+        let mut proofs = Vec::new();
+        for (index, leaf) in leaves.into_iter().enumerate() {
+            let path = tree.get_path(index);
+            for height in 0..path.len() {
+                let mut forged_path = path.clone();
+                forged_path[height][31] ^= 1;
+                proofs.push(((index, leaf), forged_path));
+            }
+            proofs.extend(
+                [(index, leaf), (index ^ 1, leaf), (index, [99; 32])]
+                    .map(|each| (each, path.clone())),
+            );
+        }
+        let mut cache = PathCache::new(domain);
+        for (leaf, path) in proofs.iter().flat_map(|a| proofs.iter().flat_map(move |b| [a, b])) {
+            let expected = compute_path_root(domain, leaf_count, *leaf, path);
+            assert_eq!(cache.compute_root(leaf_count, *leaf, path), expected);
         }
     }
 }

@@ -1,32 +1,48 @@
 //! The answers of a quorum to one batch, which all proofs of that batch can share.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     io,
     ops::Deref,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::PreflightAnswer;
 use crate::{
-    Committee, CommitteeId, Hash, IncarnationVector, IndexSet, OpeningFee, Signature, Signed,
-    ValidatorIndex,
+    Committee, CommitteeId, Domain, Hash, IncarnationVector, IndexSet, OpeningFee, Signature,
+    Signed, ValidatorIndex,
     codec::{build_decode_error, read_validator_list},
+    merkle::PathCache,
     set_table::SetTable,
     vote::prepare_quorum,
 };
 
-/// At most one answer for each validator. Its clones share one verification of the signatures.
-#[derive(Clone, Debug, Default)]
+/// At most one answer for each validator. Its clones share one verification of the signatures, and one count.
+#[derive(Clone, Debug)]
 pub struct AnswerList(Arc<SharedAnswers>);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct SharedAnswers {
     answers: Vec<Signed<PreflightAnswer>>,
     /// The committee and the batch id for which they have been verified.
     verified_context: OnceLock<(CommitteeId, Hash)>,
+    counts: OnceLock<AnswerCounts>,
+    path_cache: Mutex<PathCache>,
+}
+
+/// Each distinct value with the number of answers that have it. Honest validators usually agree.
+#[derive(Debug, Default)]
+struct AnswerCounts {
+    refused_sets: Vec<(IndexSet, usize)>,
+    fees: BTreeMap<OpeningFee, usize>,
+}
+
+impl Default for AnswerList {
+    fn default() -> Self {
+        Self::from_iter([])
+    }
 }
 
 impl AnswerList {
@@ -58,6 +74,35 @@ impl AnswerList {
         }
         is_valid
     }
+
+    pub(super) fn count_acceptances(&self, index: usize) -> usize {
+        let sets = self.get_counts().refused_sets.iter();
+        sets.filter(|(refused, _)| !refused.contains(index)).map(|(_, count)| count).sum()
+    }
+
+    /// Returns the fee that f + 1 of the verified answers state, and so an honest validator charges. Of two
+    /// such fees it returns the higher, which also satisfies the validators that charge the lower.
+    pub(super) fn find_signed_fee(&self, committee: &Committee) -> Option<OpeningFee> {
+        let mut fees = self.get_counts().fees.iter();
+        fees.rfind(|(_, count)| **count > committee.get_max_faulty()).map(|(fee, _)| *fee)
+    }
+
+    pub(super) fn lock_path_cache(&self) -> MutexGuard<'_, PathCache> {
+        self.0.path_cache.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn get_counts(&self) -> &AnswerCounts {
+        self.0.counts.get_or_init(|| {
+            let (mut counts, mut sets) = (AnswerCounts::default(), SetTable::default());
+            for Signed { body, .. } in self.iter() {
+                let (number, is_new) = sets.find_or_insert(&body.refused);
+                counts.refused_sets.extend(is_new.then(|| (body.refused.clone(), 0)));
+                counts.refused_sets[number].1 += 1;
+                *counts.fees.entry(body.opening_fee).or_default() += 1;
+            }
+            counts
+        })
+    }
 }
 
 impl Deref for AnswerList {
@@ -70,8 +115,12 @@ impl Deref for AnswerList {
 
 impl FromIterator<Signed<PreflightAnswer>> for AnswerList {
     fn from_iter<I: IntoIterator<Item = Signed<PreflightAnswer>>>(answers: I) -> Self {
-        let answers = answers.into_iter().collect();
-        Self(Arc::new(SharedAnswers { answers, verified_context: OnceLock::new() }))
+        Self(Arc::new(SharedAnswers {
+            answers: answers.into_iter().collect(),
+            verified_context: OnceLock::new(),
+            counts: OnceLock::new(),
+            path_cache: PathCache::new(Domain::PreflightNode).into(),
+        }))
     }
 }
 

@@ -11,7 +11,7 @@ use crate::{
     OpeningFee, Signed, Statement, ValidatorIndex,
     codec::{self, build_decode_error, read_list, read_validator_list},
     limits::MAX_LIST_LENGTH,
-    merkle::{MerkleTree, compute_path_root, compute_root},
+    merkle::{MerkleTree, PathCache, compute_root},
 };
 
 /// Preflights with 1 to [`MAX_LIST_LENGTH`] predicates, which are numbered in order.
@@ -124,9 +124,13 @@ pub struct PreflightTree(MerkleTree);
 
 impl PreflightLeaf {
     /// Returns `None` if the path does not fit the position.
-    pub(super) fn compute_batch_id(&self, preflight: &Preflight) -> Option<Hash> {
+    pub(super) fn compute_batch_id(
+        &self,
+        preflight: &Preflight,
+        cache: &mut PathCache,
+    ) -> Option<Hash> {
         let leaf = (self.index.into(), hash_leaves(1, [(self.first_index.into(), preflight)])[0]);
-        compute_path_root(Domain::PreflightNode, self.leaf_count.into(), leaf, &self.path)
+        (cache.compute_root(self.leaf_count.into(), leaf, &self.path))
             .map(|root| compute_batch_id(self.leaf_count, &root))
     }
 }

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{AnswerList, Predicate, Preflight, PreflightAnswer, StateReports, compute_medians};
-use crate::{Address, Committee, Hash, OpeningFee, Signed, codec::read_list};
+use super::{AnswerList, Predicate, Preflight, StateReports, compute_medians};
+use crate::{Address, Committee, Hash, OpeningFee, codec::read_list};
 
 /// The position of a preflight in its batch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,7 +54,8 @@ impl PreflightProof {
             _ => return None,
         };
         let preflight = Preflight { account, ..request.clone() };
-        let batch_id = self.leaf.compute_batch_id(&preflight)?;
+        let batch_id =
+            self.leaf.compute_batch_id(&preflight, &mut self.answers.lock_path_cache())?;
         let is_valid = self.answers.verify(committee, &batch_id)
             && (self.leaf.reports.iter())
                 .all(|reports| reports.verify(self.leaf.first_index, request, &self.answers));
@@ -76,9 +77,9 @@ impl PreflightProof {
             predicate = Some(Predicate::State(compute_medians(&mut states)));
         }
         let flags = (first_index + usize::from(request.account.is_some())..)
-            .map(|index| self.count_acceptances(index) > committee.get_max_faulty());
+            .map(|index| self.answers.count_acceptances(index) > committee.get_max_faulty());
         let existence = Vec::from_iter(request.recipients.iter().copied().zip(flags));
-        let opening_fee = find_signed_fee(committee, &self.answers);
+        let opening_fee = self.answers.find_signed_fee(committee);
         let do_all_exist = existence.iter().all(|(_, exists)| *exists);
         let is_conclusive = match self.answers.len() >= committee.get_quorum() {
             true => do_all_exist || opening_fee.is_some(),
@@ -90,29 +91,8 @@ impl PreflightProof {
     /// Returns whether the account's predicate has too few acceptances. It verifies nothing.
     pub fn is_refused(&self, committee: &Committee) -> bool {
         let index = self.leaf.first_index.into();
-        (self.leaf.predicate)
-            .is_some_and(|each| self.count_acceptances(index) < each.get_threshold(committee))
+        (self.leaf.predicate).is_some_and(|each| {
+            self.answers.count_acceptances(index) < each.get_threshold(committee)
+        })
     }
-
-    fn count_acceptances(&self, index: usize) -> usize {
-        self.answers.iter().filter(|answer| !answer.body.refused.contains(index)).count()
-    }
-}
-
-/// Returns the fee that f + 1 of the verified `answers` state, and so an honest validator charges. Of two
-/// such fees it returns the higher, which also satisfies the validators that charge the lower.
-fn find_signed_fee(
-    committee: &Committee,
-    answers: &[Signed<PreflightAnswer>],
-) -> Option<OpeningFee> {
-    let fees = answers.iter().map(|answer| &answer.body.opening_fee);
-    let mut highest = None;
-    for fee in fees.clone() {
-        if Some(fee) > highest
-            && fees.clone().filter(|other| *other == fee).count() > committee.get_max_faulty()
-        {
-            highest = Some(fee);
-        }
-    }
-    highest.copied()
 }
