@@ -92,6 +92,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Liars that help and refuse in turn](alternating-liars.md)
 - [A gateway's cost and a payment's latency](gateway-cost.md)
 - [The gateway's engine waits for no job](gateway-engine.md)
+- [A gateway's threads, and what delays a batch there](gateway-threads.md)
 - [Gateway entries in the network file](gateway-entries.md)
 - [Batchers](batchers.md)
 - [One write per tick](one-write-per-tick.md)

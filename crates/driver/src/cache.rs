@@ -6,7 +6,7 @@
 //!
 //! `lru` and `quick_cache` take five times the CPU time and 100 MiB more (experiments/final-cache).
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, hint::black_box, sync::Arc};
 
 use quorumpay_protocol::{HashedRecord, TransferId, count_leaves};
 
@@ -61,6 +61,7 @@ impl FinalCache {
             self.first_number += 1;
         }
         let number = self.first_number + self.records.len() as u64;
+        self.preload_buckets(&record.ids);
         for (position, id) in record.ids.iter().enumerate() {
             let (bucket, fingerprint) = self.locate_id(id);
             let oldest = self.buckets[bucket].iter_mut().min().expect("a bucket has entries");
@@ -80,6 +81,12 @@ impl FinalCache {
             let position = (location % (1 << POSITION_BITS)) as usize;
             (record.ids[position] == *id).then(|| CertifiedTransfer::new(record.clone(), position))
         })
+    }
+
+    /// Loads the buckets of `ids` into the CPU's cache. In a loop this short, the misses overlap.
+    pub fn preload_buckets<'a>(&self, ids: impl IntoIterator<Item = &'a TransferId>) {
+        let buckets = ids.into_iter().map(|id| &self.buckets[self.locate_id(id).0]);
+        black_box(buckets.fold(0, |bits, bucket| bits ^ bucket[0] ^ bucket[BUCKET_ENTRIES - 1]));
     }
 
     /// Returns the bucket and the fingerprint. An id is a hash already.

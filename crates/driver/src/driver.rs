@@ -83,6 +83,14 @@ impl<T: Clone> Driver<T> {
         self.submit_in_class(now, tag, operation, TransferClass::Regular, ClientId(0));
     }
 
+    /// Makes the submission of `operations` faster, if that follows at once.
+    pub fn preload_operations<'a>(&self, operations: impl Iterator<Item = &'a VerifiedOperation>) {
+        self.transfers.cache.preload_buckets(operations.filter_map(|each| match &each.0 {
+            Verified::Submit { id, .. } => Some(id),
+            _ => None,
+        }));
+    }
+
     /// `class` applies to transfers and to batched reads. `client` gets a fair share of the deliveries for replays.
     pub fn submit_in_class(
         &mut self,
@@ -353,8 +361,9 @@ impl<T: Clone> Driver<T> {
 
     /// While `is_held` is true, no new batch of transfers leaves.
     pub fn set_batch_held(&mut self, is_held: bool) {
-        self.evaluation_time = Duration::ZERO;
-        self.transfers.voting.is_batch_held = is_held;
+        if std::mem::replace(&mut self.transfers.voting.is_batch_held, is_held) != is_held {
+            self.evaluation_time = Duration::ZERO;
+        }
     }
 
     /// Returns the round trip to the farthest connected validator: the lowest on its connection, and the latest, which
@@ -375,8 +384,9 @@ impl<T: Clone> Driver<T> {
 
     /// While `is_held` is true, no new batch of preflights leaves.
     pub fn set_preflights_held(&mut self, is_held: bool) {
-        self.evaluation_time = Duration::ZERO;
-        self.preflights.is_batch_held = is_held;
+        if std::mem::replace(&mut self.preflights.is_batch_held, is_held) != is_held {
+            self.evaluation_time = Duration::ZERO;
+        }
     }
 
     pub fn get_connected_validators(&self) -> ValidatorSet {

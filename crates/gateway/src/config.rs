@@ -14,8 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::http::HttpConfig;
 
-/// One runs the state machine, and one the connections. The wake-ups of a third cost 15% more CPU time.
+/// The clients of 33,000 payments/s take about half of one. Each further thread adds wake-ups.
 const MAX_DEFAULT_WORKER_THREADS: usize = 2;
+/// Each batch is a burst of about 3 MB, which these threads encrypt and write in parallel.
+const MAX_DEFAULT_LINK_THREADS: usize = 3;
 /// Without AVX-512 IFMA a thread verifies 45,000 signatures/s. An idle thread costs nothing.
 const MAX_DEFAULT_VERIFIER_THREADS: usize = 8;
 /// An HTTP payment takes about 100 us of such a thread, so these carry 80,000 per second.
@@ -46,7 +48,8 @@ pub struct Config {
     /// a voter a third of its signature check, but for all voters they add a third to the gateway's traffic,
     /// which is its first limit (journal/separate-machines.md).
     pub coordinate_hints: Option<bool>,
-    /// The number of threads for the binary interface and the quorum driver: one per core, up to 2.
+    /// The number of threads for the binary interface, and of those for the validators' connections: one per core,
+    /// up to 2 and 3.
     pub worker_threads: Option<NonZeroUsize>,
     /// The number of threads for sender signatures: one per core, up to 8.
     pub verifier_threads: Option<NonZeroUsize>,
@@ -104,6 +107,10 @@ impl Config {
 
     pub(crate) fn get_worker_threads(&self) -> usize {
         get_thread_count(self.worker_threads, MAX_DEFAULT_WORKER_THREADS)
+    }
+
+    pub(crate) fn get_link_threads(&self) -> usize {
+        get_thread_count(self.worker_threads, MAX_DEFAULT_LINK_THREADS)
     }
 
     pub(crate) fn get_verifier_threads(&self) -> usize {

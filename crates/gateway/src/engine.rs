@@ -2,25 +2,35 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::OptionFuture;
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream::FuturesUnordered,
+};
 use quorumpay_client::{ValidatorLinks, driver::TransferClass, stream::TaggedOperation};
 use quorumpay_protocol::Network;
 use quorumpay_service::{Readiness, read_unix_time};
 use quorumpay_transport::FramePermit;
-use rayon::ThreadPool;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     ingress::{Forwarder, decode_client},
     machine::{GatewayMachine, PAYMENT_BYTES, VerificationResult},
-    session::{Origin, ReplyAddress, Session, send_completions},
+    replies::ReplySender,
+    session::{Origin, ReplyAddress, Session},
     telemetry::Telemetry,
 };
 
 /// Frames of clients between two polls, so that a flood cannot delay the votes. Their permits bound their bytes.
 const MAX_SUBMISSIONS_PER_POLL: usize = 64;
+/// While payments wait for their batch, clients' frames are taken together at this interval, and before each timeout.
+/// Each would otherwise cost a wake-up and a poll.
+const SUBMISSION_INTERVAL: Duration = Duration::from_millis(1);
 /// How often the gauges and the readiness are updated.
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
+
+/// At most one for each class.
+type RunningJobs = FuturesUnordered<BoxFuture<'static, VerificationResult<ReplyAddress>>>;
 
 pub enum Submission {
     /// The operations of one frame or call.
@@ -36,7 +46,8 @@ pub struct Engine {
     /// Only an ingress has one.
     pub forwarder: Option<Forwarder>,
     pub submissions: mpsc::Receiver<Submission>,
-    pub verifier_threads: ThreadPool,
+    pub verifier_thread_count: usize,
+    pub replies: ReplySender,
     pub telemetry: Telemetry,
     pub readiness: Readiness,
 }
@@ -46,18 +57,25 @@ impl Engine {
         let mut status_interval = tokio::time::interval(STATUS_INTERVAL);
         status_interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let (mut submissions, mut drain_sender) = (Vec::new(), None);
-        // Bounded by one job for each class.
-        let (result_sender, mut results) = mpsc::unbounded_channel();
+        let mut jobs = RunningJobs::new();
+        // Until this time, no submission wakes the engine.
+        let mut resume_time = None;
         loop {
-            let timeout = self.machine.get_next_timeout();
+            let timeout = self.machine.get_next_timeout().into_iter().chain(resume_time).min();
             tokio::select! {
-                1.. = self.submissions.recv_many(&mut submissions, MAX_SUBMISSIONS_PER_POLL) => {}
+                1.. = self.submissions.recv_many(&mut submissions, MAX_SUBMISSIONS_PER_POLL), if resume_time.is_none() => {}
                 () = self.links.wait_for_input(self.machine.get_driver_mut(), timeout) => {}
-                Some(result) = results.recv() => self.machine.handle_verification(self.links.get_time(), result),
+                Some(result) = jobs.next() => self.machine.handle_verification(self.links.get_time(), result),
                 Some(()) = OptionFuture::from(self.forwarder.as_mut().map(Forwarder::wait_for_input)) => {}
                 _ = status_interval.tick() => self.update_status(),
             }
             let now = self.links.handle_queued_events(self.machine.get_driver_mut());
+            resume_time.take_if(|_| timeout.is_some_and(|time| time <= now));
+            if resume_time.is_none() {
+                let queued = std::iter::from_fn(|| self.submissions.try_recv().ok());
+                submissions.extend(queued.take(MAX_SUBMISSIONS_PER_POLL - submissions.len()));
+            }
+            let has_taken_all = (1..MAX_SUBMISSIONS_PER_POLL).contains(&submissions.len());
             for submission in submissions.drain(..) {
                 match submission {
                     Submission::Operations(session, operations, _permit) => {
@@ -72,8 +90,11 @@ impl Engine {
             if let Some(forwarder) = &mut self.forwarder {
                 forwarder.poll(now, &mut self.machine);
             }
-            self.start_jobs(now, &result_sender);
+            self.start_jobs(now, &mut jobs);
             self.poll_machine();
+            if has_taken_all && self.machine.has_queued_payments() {
+                resume_time = Some(now + SUBMISSION_INTERVAL);
+            }
             drain_sender.take_if(|_| {
                 self.machine.get_open_count() == 0 && self.forwarder.iter().all(Forwarder::is_idle)
             });
@@ -101,19 +122,14 @@ impl Engine {
     }
 
     /// The engine never waits for another thread, which may have no core.
-    fn start_jobs(
-        &mut self,
-        now: Duration,
-        result_sender: &mpsc::UnboundedSender<VerificationResult<ReplyAddress>>,
-    ) {
+    fn start_jobs(&mut self, now: Duration, jobs: &mut RunningJobs) {
         self.machine.set_unix_time(read_unix_time());
         for job in self.machine.admit_operations(now) {
             if job.is_short() {
                 let result = job.run();
                 self.machine.handle_verification(self.links.get_time(), result);
             } else {
-                let result_sender = result_sender.clone();
-                self.verifier_threads.spawn(move || _ = result_sender.send(job.run_in_parallel()));
+                jobs.push(job.spawn_chunks(self.verifier_thread_count).boxed());
             }
         }
     }
@@ -126,7 +142,7 @@ impl Engine {
             self.telemetry.record_payment_delays(delays);
         }
         self.telemetry.record_output(now, &output);
-        send_completions(output.completions, &self.telemetry);
+        self.replies.send_completions(output.completions);
     }
 
     fn update_status(&mut self) {

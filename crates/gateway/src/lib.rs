@@ -2,7 +2,7 @@
 //! certificates. It stores nothing, trusts no other gateway, and is trusted for availability only.
 //!
 //! ```text
-//! connection tasks --operations--> engine task (machine) <--> validators
+//! worker threads --operations--> engine thread (machine) <--> link threads <--> validators
 //!        ^                              |       ^
 //!        +---------- replies -----------+       +--long jobs--> verifier threads
 //! ```
@@ -16,6 +16,7 @@ mod handle;
 pub mod http;
 mod ingress;
 mod machine;
+mod replies;
 mod server;
 mod session;
 mod telemetry;
@@ -27,4 +28,4 @@ pub use machine::{
     ClientId, GatewayMachine, OpenOperation, PaymentDelays, VerificationJob, VerificationResult,
 };
 pub use quorumpay_client::driver::SpareVotes;
-pub use server::{Gateway, run};
+pub use server::{Gateway, Runtimes, run};

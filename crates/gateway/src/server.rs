@@ -3,7 +3,10 @@
 use std::{
     hash::{BuildHasher, RandomState},
     net::SocketAddr,
-    sync::{Arc, LazyLock},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -39,6 +42,7 @@ use crate::{
     http::{HttpConfig, build_router},
     ingress::{Forwarder, select_batchers},
     machine::GatewayMachine,
+    replies::ReplySender,
     session::{Origin, ReplyAddress, Sink},
     telemetry::Telemetry,
 };
@@ -75,13 +79,18 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let http_runtime =
         config.http.as_ref().map(|_| start_runtime("http", config.get_http_threads()));
     let http_runtime = http_runtime.transpose()?;
+    let engine_runtime = start_engine_runtime(config.get_verifier_threads())?;
+    let link_runtime = start_runtime("links", config.get_link_threads())?;
     let runtime = start_runtime("worker", config.get_worker_threads())?;
     let result = runtime.block_on(async {
         let (shutdown, readiness) = (wait_for_shutdown(), Readiness::new());
         let _admin = AdminServer::start(&config.admin, readiness.clone()).await?;
-        let http_runtime =
-            http_runtime.as_ref().map_or_else(Handle::current, |own| own.handle().clone());
-        let mut gateway = Gateway::start(&config, network, &key, readiness.clone(), &http_runtime)?;
+        let runtimes = Runtimes {
+            engine: engine_runtime.handle().clone(),
+            links: link_runtime.handle().clone(),
+            http: http_runtime.as_ref().map_or_else(Handle::current, |own| own.handle().clone()),
+        };
+        let mut gateway = Gateway::start(&config, network, &key, readiness.clone(), &runtimes)?;
         let (address, http_address) = (gateway.get_address(), gateway.get_http_address());
         tracing::info!(%address, ?http_address, "gateway is listening");
         let shutdown = async {
@@ -95,9 +104,36 @@ pub fn run(config: Config) -> anyhow::Result<()> {
         }
         Ok(())
     });
-    // Dropping the runtime would wait for name lookups.
-    runtime.shutdown_background();
+    // The engine ends first, because it polls timers of the others. Dropping those would wait for name lookups.
+    drop(engine_runtime);
+    [link_runtime, runtime].into_iter().for_each(Runtime::shutdown_background);
     result
+}
+
+/// Returns a runtime with one worker, whose blocking threads are the verifiers.
+fn start_engine_runtime(verifier_count: usize) -> std::io::Result<Runtime> {
+    let (mut builder, is_first) = (Builder::new_multi_thread(), AtomicBool::new(true));
+    builder.worker_threads(1).max_blocking_threads(verifier_count).enable_time();
+    builder.thread_name_fn(move || {
+        if is_first.swap(false, Ordering::Relaxed) { "engine" } else { "verifier" }.into()
+    });
+    builder.build()
+}
+
+/// Where a gateway's tasks run, except those of the binary interface. On shared threads, each vote would queue behind
+/// thousands of clients' requests, and each certificate behind the writes of a batch (journal/gateway-threads.md).
+pub struct Runtimes {
+    /// The state machine, which is one task, and its verification jobs, which are blocking tasks.
+    pub engine: Handle,
+    /// The connections to the validators.
+    pub links: Handle,
+    pub http: Handle,
+}
+
+impl From<Handle> for Runtimes {
+    fn from(shared: Handle) -> Self {
+        Self { engine: shared.clone(), links: shared.clone(), http: shared }
+    }
 }
 
 /// A running gateway. Dropping it stops it at once, as a crash would.
@@ -112,17 +148,14 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Starts a gateway on the current Tokio runtime. Of the files in `config`, it reads only those
-    /// of `http.tls`.
-    ///
-    /// HTTP requests run on `http_runtime`. On the driver's own, each vote would queue behind thousands
-    /// of them, and the admission window would shrink for that delay.
+    /// Starts a gateway whose binary interface runs on the current Tokio runtime. Of the files in `config`, it reads
+    /// only those of `http.tls`.
     pub fn start(
         config: &Config,
         network: Arc<Network>,
         key: &SigningKey,
         readiness: Readiness,
-        http_runtime: &Handle,
+        runtimes: &Runtimes,
     ) -> anyhow::Result<Self> {
         let batchers = select_batchers(&network, config.batchers.as_deref(), &key.get_public_key())
             .context("configuration key `batchers`")?;
@@ -132,15 +165,15 @@ impl Gateway {
             Forwarder::start(network.clone(), batchers.targets, key)
         });
         let (listener, shared_pool) = bind_listener(config, key)?;
-        let verifier_threads = (rayon::ThreadPoolBuilder::new())
-            .num_threads(config.get_verifier_threads())
-            .thread_name(|index| format!("verifier-{index}"))
-            .build()
-            .context("cannot start the verifier threads")?;
         // The first verification builds the keys' table, which must not delay the first payments.
         network.get_committee().get_prepared_keys().verify_batch(&[]);
         let draining = CancellationToken::new();
         let (submission_sender, submissions) = mpsc::channel(MAX_QUEUED_SUBMISSIONS);
+        let links = {
+            let _context = runtimes.links.enter();
+            ValidatorLinks::start(&network, Some(key)).poll_key_changes(network.clone())
+        };
+        let telemetry = Telemetry::new(network.get_committee());
         let engine = Engine {
             network: network.clone(),
             machine: GatewayMachine::new(
@@ -150,11 +183,12 @@ impl Gateway {
                 ReplyAddress::get_stream_tag,
                 rand::random(),
             ),
-            links: ValidatorLinks::start(&network, Some(key)).poll_key_changes(network.clone()),
+            links,
             forwarder,
             submissions,
-            verifier_threads,
-            telemetry: Telemetry::new(network.get_committee()),
+            verifier_thread_count: config.get_verifier_threads(),
+            replies: ReplySender::start(telemetry.slow_reader_disconnects.clone()),
+            telemetry,
             readiness,
         };
         let handle = GatewayHandle::new(network, submission_sender);
@@ -163,7 +197,7 @@ impl Gateway {
         let accept =
             accept_connections(listener, handle.clone(), voter_statistics, draining.clone());
         let http = config.http.as_ref().map(|config| {
-            let (handle, _context) = (handle.clone(), http_runtime.enter());
+            let (handle, _context) = (handle.clone(), runtimes.http.enter());
             HttpListener::bind(config, build_router(config), move || handle.create_client())
         });
         let mut http = http.transpose()?;
@@ -172,12 +206,12 @@ impl Gateway {
         }
         Ok(Self {
             http_address: http.as_ref().map(HttpListener::get_address),
-            http_task: (http.map(|http| http_runtime.spawn(http.run(draining.clone()))))
+            http_task: (http.map(|http| runtimes.http.spawn(http.run(draining.clone()))))
                 .map(AbortOnDropHandle::new),
             address,
             handle,
             draining,
-            engine_task: AbortOnDropHandle::new(tokio::spawn(engine.run())),
+            engine_task: AbortOnDropHandle::new(runtimes.engine.spawn(engine.run())),
             _accept_task: AbortOnDropHandle::new(tokio::spawn(accept)),
         })
     }

@@ -3,15 +3,12 @@
 use std::{collections::BTreeSet, mem, sync::Arc};
 
 use parking_lot::Mutex;
-use quorumpay_client::{Completion, Failure, Outcome, Reply, stream::FrameBuilder};
+use quorumpay_client::{Reply, stream::FrameBuilder};
 use quorumpay_protocol::{KeyId, Network};
 use quorumpay_transport::{FrameSender, PublicKey, SendError};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{
-    machine::{ClientId, OpenOperation},
-    telemetry::Telemetry,
-};
+use crate::machine::ClientId;
 
 /// The destination of replies.
 pub enum Sink {
@@ -118,36 +115,5 @@ impl Session {
             }),
         }
         true
-    }
-}
-
-/// Sends each session its replies together, in their original order.
-pub fn send_completions(
-    mut completions: Vec<Completion<OpenOperation<ReplyAddress>>>,
-    telemetry: &Telemetry,
-) {
-    completions.retain_mut(|Completion { tag: open, reply }| {
-        // The fallback of a second reply is a resubmission, whose own outcome the client must not get.
-        match reply {
-            Reply::Outcome(Outcome::Final(_)) if open.tag.has_certificate => return false,
-            Reply::Outcome(_) if open.tag.has_certificate => {
-                *reply = Reply::Failed(Failure::NoQuorum)
-            }
-            _ => {}
-        }
-        true
-    });
-    // A completion is large, and this sort moves each only once.
-    completions.sort_by_cached_key(|completion| Arc::as_ptr(&completion.tag.tag.session));
-    let mut completions = completions.into_iter().map(|each| (each.tag.tag, each.reply)).peekable();
-    while let Some(session) = completions.peek().map(|(first, _)| first.session.clone()) {
-        let replies = std::iter::from_fn(|| {
-            let (address, reply) =
-                completions.next_if(|(next, _)| Arc::ptr_eq(&next.session, &session))?;
-            Some((address.tag, reply))
-        });
-        if !session.send_replies(replies) {
-            telemetry.slow_reader_disconnects.increment(1);
-        }
     }
 }

@@ -217,10 +217,11 @@ impl<T: Clone + Send> GatewayMachine<T> {
 
     pub fn handle_verification(&mut self, now: Duration, result: VerificationResult<T>) {
         let VerificationResult { class, cost, chunks } = result;
-        self.set_verifying(class, false);
+        self.is_verifying[class as usize] = false;
         self.has_verified[class as usize] = true;
         for (valid, mut invalid) in chunks {
             self.completions.append(&mut invalid);
+            self.driver.preload_operations(valid.iter().map(|(_, operation)| operation));
             for (open, operation) in valid {
                 let client = open.client;
                 self.driver.submit_in_class(
@@ -247,6 +248,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
     pub fn poll(&mut self, now: Duration) -> DriverOutput<OpenOperation<T>> {
         self.timer = Timer::new(now);
         self.shed_expired_operations(now);
+        self.hold_due_batches(now);
         let mut output = self.driver.poll(now);
         self.has_verified = Default::default();
         output.completions.append(&mut self.completions);
@@ -288,6 +290,11 @@ impl<T: Clone + Send> GatewayMachine<T> {
     /// Returns the number of operations without their last reply.
     pub fn get_open_count(&self) -> usize {
         self.open_count
+    }
+
+    /// Returns whether any payments wait for their batch, or for the window.
+    pub fn has_queued_payments(&self) -> bool {
+        !self.queues[Class::Payment as usize].is_empty()
     }
 
     /// Returns the payment window, in bytes.
@@ -345,7 +352,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
                 self.admission.record_limit(now);
             }
         }
-        self.set_verifying(class, true);
+        self.is_verifying[class as usize] = true;
         let (network, unix_time) = (self.network.clone(), self.unix_time.unwrap_or(now));
         VerificationJob { network, unix_time, class, cost, operations }
     }
@@ -366,16 +373,16 @@ impl<T: Clone + Send> GatewayMachine<T> {
         self.admission.occupy_window(now, class, cost, !self.queues[class as usize].is_empty());
     }
 
-    /// The batch that is due waits for its payments. Otherwise a retry would use up their interval. Verified
-    /// operations wait for no further job, because under an overload one job follows another.
-    fn set_verifying(&mut self, class: Class, is_verifying: bool) {
-        self.is_verifying[class as usize] = is_verifying;
-        let is_held = is_verifying && !self.has_verified[class as usize];
-        if class == Class::Payment {
-            self.driver.set_batch_held(is_held);
-        } else if class == Class::Preflight {
-            self.driver.set_preflights_held(is_held);
-        }
+    /// The batch that is due waits for its payments, also if it has become due since the last admission. Otherwise a retry
+    /// or a restricted transfer would use up their interval. Verified operations wait for no further job, because under an
+    /// overload one job follows another.
+    fn hold_due_batches(&mut self, now: Duration) {
+        let [holds_payments, holds_preflights] = [Class::Payment, Class::Preflight].map(|class| {
+            let is_due = self.get_admission_time(class).is_some_and(|time| time <= now);
+            (is_due || self.is_verifying[class as usize]) && !self.has_verified[class as usize]
+        });
+        self.driver.set_batch_held(holds_payments);
+        self.driver.set_preflights_held(holds_preflights);
     }
 
     /// Moves the operations of clients that were restricted while those waited.

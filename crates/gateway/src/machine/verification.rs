@@ -5,10 +5,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::try_join_all;
 use quorumpay_client::{Completion, Operation, VerifiedOperation, verify_operations};
 use quorumpay_crypto::Backend;
 use quorumpay_protocol::Network;
-use rayon::prelude::*;
 
 use super::{OpenOperation, PAYMENT_BYTES, admission::Class};
 
@@ -38,14 +38,20 @@ pub struct VerificationResult<T> {
 type VerifiedChunk<T> = (Vec<(T, VerifiedOperation)>, Vec<Completion<T>>);
 
 impl<T: Send> VerificationJob<T> {
-    /// Returns whether the job is too short to be worth the wake-ups of another thread.
+    /// Returns whether the job is too short to be worth the wake-ups of another thread. That of restricted clients
+    /// never is: a forgery makes it several times as long, and no batch must wait for it.
     pub fn is_short(&self) -> bool {
-        self.count_chunks() == 0
+        self.class != Class::Restricted && self.count_chunks() == 0
     }
 
     /// Returns the size of the job, in the signatures of ordinary payments.
     pub fn estimate_signature_count(&self) -> usize {
-        if self.class.is_read() { 0 } else { self.cost / PAYMENT_BYTES }
+        let is_signed = |(_, operation): &&(_, Operation)| matches!(operation, Operation::Preflight(signed) if signed.signature.is_some());
+        match self.class {
+            Class::Preflight => self.operations.iter().filter(is_signed).count(),
+            class if class.is_read() => 0,
+            _ => self.cost / PAYMENT_BYTES,
+        }
     }
 
     /// Verifies on the calling thread.
@@ -54,17 +60,34 @@ impl<T: Send> VerificationJob<T> {
         VerificationResult { class: self.class, cost: self.cost, chunks }
     }
 
-    /// Divides a long job among the threads of the current Rayon pool.
-    pub fn run_in_parallel(self) -> VerificationResult<T> {
-        let chunk_count = self.count_chunks().min(rayon::current_num_threads());
-        if chunk_count < 2 {
-            return self.run();
+    /// Starts the job on up to `thread_count` blocking threads of the current Tokio runtime. Unlike Rayon's, those do not
+    /// spin, and each chunk wakes only one.
+    pub(crate) fn spawn_chunks(
+        self,
+        thread_count: usize,
+    ) -> impl Future<Output = VerificationResult<T>>
+    where
+        T: 'static,
+    {
+        let chunk_count = self.count_chunks().clamp(1, thread_count);
+        let Self { network, unix_time, class, cost, mut operations } = self;
+        let spawn_chunk = |remaining_count: usize| {
+            let chunk = match remaining_count {
+                1 => std::mem::take(&mut operations),
+                _ => operations.split_off(operations.len() - operations.len() / remaining_count),
+            };
+            let network = network.clone();
+            tokio::task::spawn_blocking(move || verify_operations(&network, unix_time, chunk))
+        };
+        let tasks = Vec::from_iter((1..=chunk_count).rev().map(spawn_chunk));
+        async move {
+            match try_join_all(tasks.into_iter().rev()).await {
+                Ok(chunks) => VerificationResult { class, cost, chunks },
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The runtime is shutting down.
+                Err(_) => std::future::pending().await,
+            }
         }
-        let Self { network, unix_time, class, cost, operations } = self;
-        let chunk_length = operations.len().div_ceil(chunk_count).max(1);
-        let chunks = operations.into_par_iter().chunks(chunk_length);
-        let chunks = chunks.map(|chunk| verify_operations(&network, unix_time, chunk)).collect();
-        VerificationResult { class, cost, chunks }
     }
 
     fn count_chunks(&self) -> usize {

@@ -36,6 +36,8 @@ pub struct Simulation<const N: usize = 4> {
     pub service_time_per_byte: Duration,
     /// The duration of each verification job.
     pub verification_delay_ms: u64,
+    /// The time from each admission to the poll that follows it.
+    pub turn_duration: Duration,
     /// For each validator, its requests and the encoded length of each response.
     pub requests: [Vec<(Request, usize)>; N],
     /// For each validator, the polls that have returned frames for it. Those of one poll share a write.
@@ -90,6 +92,7 @@ impl<const N: usize> Simulation<N> {
             queueing_delays_ms: [0; N],
             service_time_per_byte: SERVICE_TIME_PER_BYTE,
             verification_delay_ms: 0,
+            turn_duration: Duration::ZERO,
             requests: [const { Vec::new() }; N],
             write_counts: [0; N],
             replies: BTreeMap::new(),
@@ -148,7 +151,7 @@ impl<const N: usize> Simulation<N> {
                 self.machine.get_driver_mut().handle_frame(self.now, validator, &frame).unwrap();
             }
         }
-        self.now = end;
+        self.now = self.now.max(end);
     }
 
     /// Runs past every timeout, and checks that each operation is answered and no longer accounted for.
@@ -195,6 +198,7 @@ impl<const N: usize> Simulation<N> {
         let jobs = self.machine.admit_operations(self.now);
         self.verifications.extend(jobs.into_iter().map(|job| (end_time, job.run())));
         self.finish_verifications();
+        self.now += self.turn_duration;
         let output = self.machine.poll(self.now);
         for completion in output.completions {
             let (tag, latency) = (completion.tag.tag, self.now - completion.tag.arrival_time);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use quorumpay_client::{Operation, Reply, driver::TransferClass};
+use quorumpay_gateway::{ClientId, VerificationJob};
 use quorumpay_protocol::{Address, Sequence};
 
 use crate::simulation::{HONEST_CLIENT, Simulation, build_submission};
@@ -49,4 +50,39 @@ fn retry_does_not_use_up_the_interval_of_payments_under_verification() {
     simulation.run_until_idle();
     let latency = simulation.get_max_final_latency(&tags);
     assert!(latency < Duration::from_millis(50), "{latency:?}");
+}
+
+#[test]
+fn retry_does_not_use_up_the_interval_if_it_ends_between_an_admission_and_a_poll() {
+    let mut simulation: Simulation = Simulation::start_with_batch_delay(Duration::from_millis(40));
+    let future_transfer = simulation.cluster.test.sign_transfer(0, 5, &[(1, 1)]);
+    simulation.submit_operation(HONEST_CLIENT, build_submission(future_transfer));
+    simulation.run_for(35);
+    let tag = simulation.submit_payment();
+    simulation.run_for(4);
+    simulation.turn_duration = Duration::from_millis(1);
+    simulation.run_for(0);
+    simulation.turn_duration = Duration::ZERO;
+    simulation.run_until_idle();
+    let latency = simulation.get_max_final_latency(&[tag]);
+    assert!(latency < Duration::from_millis(10), "{latency:?}");
+}
+
+#[test]
+fn job_of_a_forger_is_never_short() {
+    let mut simulation = Simulation::new();
+    let mut forgery = simulation.cluster.test.sign_transfer(0, 0, &[(1, 1)]);
+    forgery.signature[0] ^= 1;
+    let mut list_short_flags = |count| {
+        let (machine, now) = (&mut simulation.machine, simulation.now);
+        let forgeries = (0..count).map(|tag| (tag, build_submission(forgery.clone())));
+        machine.submit_operations(now, ClientId(1), forgeries);
+        let jobs = machine.admit_operations(now);
+        let flags = Vec::from_iter(jobs.iter().map(VerificationJob::is_short));
+        jobs.into_iter().for_each(|job| machine.handle_verification(now, job.run()));
+        machine.poll(now);
+        flags
+    };
+    // The first forgeries restrict their client.
+    assert_eq!([16, 1].map(&mut list_short_flags), [[true], [false]]);
 }

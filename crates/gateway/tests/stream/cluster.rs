@@ -71,7 +71,7 @@ impl Cluster {
             network,
             &derive_gateway_key(),
             Readiness::new(),
-            &tokio::runtime::Handle::current(),
+            &tokio::runtime::Handle::current().into(),
         )
         .unwrap()
     }
