@@ -200,9 +200,11 @@ impl Connections {
                 refusals.push_id(id);
                 if source.role == Role::Public
                     && let Ok(Envelope::<Request> { body, .. }) = codec::decode(&frame)
-                    && body.get_batch().is_some()
                 {
-                    inbox.send(Input::Event(Event::Shed(body))).await.ok();
+                    pacer.record_request(&body);
+                    if body.get_batch().is_some() {
+                        inbox.send(Input::Event(Event::Shed(body))).await.ok();
+                    }
                 }
                 continue;
             }
@@ -212,8 +214,13 @@ impl Connections {
                 continue;
             }
             let request: Envelope<Request> = codec::decode(&frame)?;
-            if source.role == Role::Public {
-                pacer.record_request(&request.body);
+            if source.role == Role::Public
+                && pacer.record_request(&request.body)
+                && throttle.try_shed_excess(frame.len())
+            {
+                refusals.push_id(request.id);
+                inbox.send(Input::Event(Event::Shed(request.body))).await.ok();
+                continue;
             }
             if let Some(batch) = request.body.get_batch() {
                 requested_transfers.increment(batch.transfers.len() as u64);

@@ -2,7 +2,7 @@
 //! certificates for them. Equivocators do that, and no payment waits for their votes.
 //!
 //! Each round's requests share their wake-ups, a verification and one packet of replies. TCP also acknowledges
-//! unread data less often. Every request is still served (journal/attack-cost.md).
+//! unread data less often. Only a validator that is short of CPU time refuses the excess (journal/attack-cost.md).
 
 use std::{mem, num::NonZeroU32, time::Duration};
 
@@ -10,12 +10,15 @@ use quorumpay_protocol::message::Request;
 use quorumpay_sansio::Budget;
 use tokio::time::Instant;
 
-/// The uncertified votes that a connection may request per second, and at once.
-const UNCERTIFIED_VOTES_PER_S: u64 = 100;
-const UNCERTIFIED_VOTE_BURST: usize = 200;
+/// The single votes that a connection may request per second, and at once, since its last certificate.
+const UNCERTIFIED_VOTES: Budget = Budget::new(100, 200);
 /// A budget is full once its clock has passed this.
-const BURST_DURATION: Duration =
-    Duration::from_secs(UNCERTIFIED_VOTE_BURST as u64 / UNCERTIFIED_VOTES_PER_S);
+const BURST_DURATION: Duration = Duration::from_secs(2);
+/// A flood ends at most this long after the rate has fallen.
+const MAX_DEBT: Duration = Duration::from_secs(1);
+/// Every validator serves the same one in this many senders of a flood. So an equivocation is locked on both
+/// sides or on none, and an honest client still gets the certificate that ends its flood.
+const SAMPLING_DIVISOR: u8 = 16;
 /// Far below the 5 s after which relays query a lock, so they find both transfers of an equivocation.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// A faster connection gets shorter rounds. Locking this many takes the state thread about one turn, and their
@@ -27,28 +30,38 @@ pub struct FloodPacer {
     uncertified_votes: Budget,
     /// When the previous round has ended.
     round_time: Instant,
-    /// The requests of this round, from the first that has exceeded `uncertified_votes`.
+    /// The requests of this round that have exceeded `uncertified_votes`.
     request_count: u32,
 }
 
 impl Default for FloodPacer {
     fn default() -> Self {
-        let uncertified_votes = Budget::new(UNCERTIFIED_VOTES_PER_S, UNCERTIFIED_VOTE_BURST);
         let now = Instant::now();
-        Self { start_time: now, uncertified_votes, round_time: now, request_count: 0 }
+        Self {
+            start_time: now,
+            uncertified_votes: UNCERTIFIED_VOTES,
+            round_time: now,
+            request_count: 0,
+        }
     }
 }
 
 impl FloodPacer {
-    pub fn record_request(&mut self, request: &Request) {
+    /// Returns whether `request` is part of a flood, and may be shed.
+    pub fn record_request(&mut self, request: &Request) -> bool {
         if matches!(request, Request::Certify(_) | Request::Apply(_)) {
-            self.uncertified_votes.deposit_cost(1);
+            self.uncertified_votes = UNCERTIFIED_VOTES;
         }
-        let is_excess = request.get_batch().is_some_and(|batch| batch.transfers.len() == 1) && {
-            let now = self.start_time.elapsed() + BURST_DURATION;
-            !self.uncertified_votes.try_withdraw_cost(now, 1)
+        let Some([signed]) = request.get_batch().map(|batch| &batch.transfers[..]) else {
+            return false;
         };
-        self.request_count += u32::from(is_excess || self.is_flooding());
+        let now = self.start_time.elapsed() + BURST_DURATION;
+        let is_excess = !self.uncertified_votes.is_available(now);
+        if self.uncertified_votes.is_available(now + MAX_DEBT) {
+            self.uncertified_votes.withdraw_cost(now, 1);
+        }
+        self.request_count += u32::from(is_excess);
+        is_excess && !signed.transfer.get_slot().sender.0[0].is_multiple_of(SAMPLING_DIVISOR)
     }
 
     pub fn is_flooding(&self) -> bool {
@@ -94,6 +107,24 @@ mod tests {
             }
         }
         delay.as_millis()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn flood_may_be_shed_except_for_a_fixed_sample_of_senders_until_a_certificate() {
+        let (test, mut pacer) = (TestNetwork::new(4, &[1]), FloodPacer::default());
+        let mut served_count = 0;
+        for sender in 0..520 {
+            let signed = test.sign_transfer(sender, 0, &[(0, 1)]);
+            let is_sampled = signed.transfer.get_slot().sender.0[0] % 16 == 0;
+            let is_shed =
+                pacer.record_request(&Request::Vote(Batch { transfers: vec![signed] }.into()));
+            assert_eq!(is_shed, (200..500).contains(&sender) && !is_sampled, "sender {sender}");
+            served_count += usize::from(is_sampled && (200..500).contains(&sender));
+            if sender == 499 {
+                pacer.record_request(&Request::Apply(Vec::new()));
+            }
+        }
+        assert!(served_count > 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -23,6 +23,8 @@ const SHARED_RATE: Rate = Rate { core_divisor: 10, burst: Duration::from_millis(
 const FLOOR_RATE: Rate = Rate { core_divisor: 32, burst: Duration::from_millis(2) };
 /// For refusing a class's backlog: 12,000 single vote requests per second, and a second's worth at once.
 const SHEDDING_RATE: Rate = Rate { core_divisor: 32, burst: Duration::from_millis(30) };
+/// Floods are shed for this long after a backlog. A slow host has many backlogs, most of them too short to be seen.
+const FLOOD_SHEDDING_DURATION: Duration = Duration::from_secs(2);
 /// Further debt is cancelled, so that one long job cannot stop its class for longer.
 const MAX_DELAY: Duration = Duration::from_millis(250);
 /// How soon a waiting request notices that the votes no longer queue.
@@ -118,6 +120,8 @@ pub struct SideBudget {
     shared: Allowance,
     /// The factor on the public's CPU time.
     weight_percent: AtomicU32,
+    /// The nanoseconds from `start_time` until which floods are shed.
+    flood_shedding_end: AtomicU64,
     classes: [ClassBudget; SideClass::COUNT],
     hasher: RandomState,
 }
@@ -133,20 +137,33 @@ impl Default for SideBudget {
         });
         let (start_time, hasher) = (Instant::now(), RandomState::new());
         let shared = Allowance::new(SHARED_RATE);
-        Self { start_time, shared, weight_percent: 100.into(), classes, hasher }
+        Self {
+            start_time,
+            shared,
+            weight_percent: 100.into(),
+            flood_shedding_end: 0.into(),
+            classes,
+            hasher,
+        }
     }
 }
 
 impl SideBudget {
     /// The relay of a validator that is catching up supplies payments, and must outpace the gateways.
-    /// `limits_public` limits that class even without a backlog.
-    pub fn set_load(&self, Load { has_vote_backlog, is_catching_up }: Load, limits_public: bool) {
+    pub fn set_load(&self, Load { has_vote_backlog, is_catching_up }: Load) {
         for (index, class) in self.classes.iter().enumerate() {
-            let is_limited =
-                has_vote_backlog || (limits_public && index == SideClass::Public as usize);
             let is_exempt = is_catching_up && index == SideClass::Relay as usize;
-            class.is_limited.store(is_limited && !is_exempt, Relaxed);
+            class.is_limited.store(has_vote_backlog && !is_exempt, Relaxed);
         }
+        if has_vote_backlog {
+            let end_time = self.start_time.elapsed() + FLOOD_SHEDDING_DURATION;
+            self.flood_shedding_end.store(end_time.as_nanos() as u64, Relaxed);
+        }
+    }
+
+    /// Returns whether to refuse the excess vote requests of flooding connections.
+    pub fn is_shedding_floods(&self) -> bool {
+        self.start_time.elapsed() < Duration::from_nanos(self.flood_shedding_end.load(Relaxed))
     }
 
     /// Below one core, the public's rates become shares of `core_count`.
@@ -224,7 +241,7 @@ mod tests {
     /// Lets each of `classes`, in that order, take all that it can for 10 s. Returns their shares of a core.
     async fn measure_shares<const N: usize>(load: Load, classes: [SideClass; N]) -> [f64; N] {
         let budget = SideBudget::default();
-        budget.set_load(load, false);
+        budget.set_load(load);
         measure_budget(&budget, classes).await
     }
 
@@ -267,7 +284,7 @@ mod tests {
     async fn public_gets_a_tenth_of_the_usage_below_one_core() {
         for (core_count, expected) in [(0.0, 0.00625), (0.25, 0.025), (1.0, 0.1), (4.0, 0.1)] {
             let budget = SideBudget::default();
-            budget.set_load(Load { has_vote_backlog: false, ..BACKLOG }, true);
+            budget.set_load(Load { is_catching_up: true, ..BACKLOG });
             budget.set_core_count(core_count);
             let [public, relay] = measure_budget(&budget, [Public, Relay]).await;
             assert!((expected..1.1 * expected).contains(&public), "{public} of {core_count} cores");
@@ -278,7 +295,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn client_waits_for_one_request_of_a_flooder_with_many_connections() {
         let budget = Arc::new(SideBudget::default());
-        budget.set_load(BACKLOG, false);
+        budget.set_load(BACKLOG);
         let get_index = |client| budget.hasher.hash_one(client) as usize % CLIENT_QUEUE_COUNT;
         let flooder = ClientId::Gateway(0);
         let mut clients = (1..).map(ClientId::Gateway);

@@ -23,9 +23,6 @@ use crate::{Commit, Effect, Event, Job, Load, TrafficClass, Validator};
 
 /// Jobs, replies and the commit are released after this time, even if more steps are ready.
 const MAX_TURN_DURATION: Duration = Duration::from_micros(300);
-/// A single thread sees only part of a backlog, because the rest waits unread in its sockets. So each backlog
-/// limits the public for this long (journal/bugs/byzantine-backlog.md).
-const PUBLIC_LIMIT_DURATION: Duration = Duration::from_secs(2);
 /// How long admitted requests may take to finish at shutdown.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -53,7 +50,6 @@ impl StateTask {
     pub async fn run(mut self) {
         let (mut first_input, mut own_jobs) = (None, VecDeque::new());
         let (mut backlog_history, mut usage) = (BacklogHistory::default(), UsageMeter::default());
-        let mut public_limit_end = Duration::ZERO;
         loop {
             self.run_turn(first_input.take());
             let mut jobs = self.release_effects();
@@ -70,10 +66,7 @@ impl StateTask {
             let has_backlog = load.has_vote_backlog || self.socket_load.has_backlog(Instant::now());
             load.has_vote_backlog = backlog_history.record_backlog(now, has_backlog);
             let budget = &self.router.connections.side_budget;
-            if has_backlog && self.is_single_threaded {
-                public_limit_end = now + PUBLIC_LIMIT_DURATION;
-            }
-            budget.set_load(load, now < public_limit_end);
+            budget.set_load(load);
             if let Some(core_count) = usage.poll_core_count(now, read_process_cpu_time) {
                 budget.set_core_count(core_count);
             }

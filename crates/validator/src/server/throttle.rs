@@ -57,8 +57,7 @@ impl Throttle {
         if self.wait_time >= MAX_WAIT && self.served_count >= MIN_SERVED_COUNT {
             (self.wait_time, self.served_count, self.is_shedding) = (Duration::ZERO, 0, true);
         }
-        let shed_time = SHED_TIME_PER_BYTE * (FRAME_OVERHEAD_BYTES + frame_bytes) as u32;
-        self.is_shedding = self.is_shedding && self.budget.try_shed(class, shed_time);
+        self.is_shedding = self.is_shedding && self.try_shed(class, frame_bytes);
         if self.is_shedding {
             return false;
         }
@@ -67,6 +66,16 @@ impl Throttle {
         self.wait_time += start_time.elapsed();
         self.served_count += 1;
         true
+    }
+
+    /// Returns whether to refuse a vote request that exceeds the allowance of a flooding connection.
+    pub fn try_shed_excess(&self, frame_bytes: usize) -> bool {
+        self.budget.is_shedding_floods() && self.try_shed(SideClass::Public, frame_bytes)
+    }
+
+    fn try_shed(&self, class: SideClass, frame_bytes: usize) -> bool {
+        self.budget
+            .try_shed(class, SHED_TIME_PER_BYTE * (FRAME_OVERHEAD_BYTES + frame_bytes) as u32)
     }
 
     /// Returns whether to serve a listed gateway's `request`.
@@ -90,7 +99,7 @@ mod tests {
 
     fn create_throttle() -> Throttle {
         let budget = SideBudget::default();
-        budget.set_load(Load { has_vote_backlog: true, is_catching_up: false }, false);
+        budget.set_load(Load { has_vote_backlog: true, is_catching_up: false });
         Throttle::new(budget.into())
     }
 
@@ -118,6 +127,19 @@ mod tests {
         // The burst covers 7,325 frames, and is restored while 4 requests wait for 250 ms each.
         let expected = (0..4).chain(7329..7333).chain(14_658..14_662);
         assert_eq!(served_indexes, Vec::from_iter(expected));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_shedding_of_floods_outlasts_a_backlog() {
+        let mut throttle = create_throttle();
+        throttle.budget.set_load(Load { has_vote_backlog: false, is_catching_up: false });
+        tokio::time::advance(Duration::from_secs(1)).await;
+        for _ in 0..100 {
+            assert!(admit_after_long_job(&mut throttle, true).await && !throttle.is_active());
+        }
+        assert!(throttle.try_shed_excess(512));
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert!(!throttle.try_shed_excess(512));
     }
 
     #[tokio::test(start_paused = true)]
