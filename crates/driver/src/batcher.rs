@@ -8,11 +8,12 @@
 use std::{collections::VecDeque, time::Duration};
 
 use quorumpay_protocol::{
+    ValidatorIndex,
     cost::RequestClass,
     limits::{MAX_BATCH_OUTPUTS, MAX_LIST_LENGTH},
 };
 
-use crate::context::Context;
+use crate::{ValidatorSet, context::Context};
 
 /// A batch costs a validator as much as 50 transfers, so larger batches relieve one that has a queue. The
 /// interval grows until a gateway has about this many in that queue, beyond the one in service.
@@ -35,7 +36,7 @@ const MIN_DIVIDED_QUEUED_BATCH_TRANSFERS: usize = 2048;
 /// A batch of several transfers, which shows that another is likely to follow.
 #[derive(Clone, Copy)]
 pub struct SharedBatch {
-    time: Duration,
+    next_tick: Duration,
     next_batch_time: Duration,
 }
 
@@ -88,7 +89,7 @@ impl<I> Batcher<I> {
 
     /// Makes the next batch wait for the tick after `shared`.
     pub fn wait_for_tick(&mut self, shared: SharedBatch) {
-        self.postpone_next_batch(shared.time, Duration::ZERO);
+        self.next_batch_time = self.next_batch_time.max(shared.next_tick);
     }
 
     /// Also skips the ticks that the transfers skip for a slow validator, within [`MAX_INTERVAL`].
@@ -123,10 +124,12 @@ impl<I> Batcher<I> {
         }
         let interval = interval.min(MAX_INTERVAL);
         self.last_batch_time = now;
-        self.next_batch_time = compute_batch_time(now, self.delay, interval);
+        let delay = choose_delay(context, self.delay);
+        self.next_batch_time = compute_batch_time(now, delay, interval);
         if self.class == RequestClass::Vote && self.items.len() > 1 {
+            let next_tick = compute_batch_time(now, delay, Duration::ZERO);
             context.shared_batch =
-                Some(SharedBatch { time: now, next_batch_time: self.next_batch_time });
+                Some(SharedBatch { next_tick, next_batch_time: self.next_batch_time });
         }
         self.next_full_batch_time =
             compute_batch_time(now, FULL_BATCH_DELAY, interval).min(self.next_batch_time);
@@ -155,6 +158,18 @@ impl<I> Batcher<I> {
         }
         items
     }
+}
+
+/// Doubles `delay` if the quorum needs a validator that lacks CPU time, and whose votes already take longer than that.
+/// Much of its cost is per batch, and every other tick is still common to all gateways.
+fn choose_delay<T>(context: &Context<T>, delay: Duration) -> Duration {
+    let (now, peers, long_delay) = (context.get_time(), &context.peers, 2 * delay);
+    let is_slow = |index: &ValidatorIndex| peers.estimate_vote_delay(now, *index) > long_delay;
+    let busy =
+        ValidatorSet::from_iter(context.hint_policy.get_demanding(now).iter().filter(is_slow));
+    let is_needed = context.is_quorum_connected()
+        && (peers.get_connected() - busy).len() < context.get_quorum();
+    if is_needed && long_delay <= MAX_INTERVAL { long_delay } else { delay }
 }
 
 /// Returns the first multiple of `delay` after `now`, or a later one if `interval` spans several.

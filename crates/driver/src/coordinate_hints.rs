@@ -39,6 +39,12 @@ impl HintPolicy {
         self.mode == CoordinateHints::Always || self.demanding.contains(validator)
     }
 
+    /// Returns the validators that lack CPU time, unless they have not been asked lately.
+    pub fn get_demanding(&self, now: Duration) -> ValidatorSet {
+        let is_recent = now < self.next_poll_time + HINT_DEMAND_INTERVAL;
+        if is_recent { self.demanding } else { ValidatorSet::default() }
+    }
+
     /// Returns whether to ask the validators now.
     pub fn poll_request(&mut self, now: Duration) -> bool {
         let is_due = self.mode == CoordinateHints::OnDemand && now >= self.next_poll_time;

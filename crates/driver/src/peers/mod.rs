@@ -41,6 +41,8 @@ const RETRY_BUDGET: Budget = Budget::new(250, 512);
 const DISPUTE_BUDGET: Budget = Budget::new(100, 512);
 /// A validator lags if its votes queue for this much longer than twice the median: a sync and a usual pause.
 const LAG_MARGIN: Duration = Duration::from_millis(15);
+/// Shorter differences between latencies are noise.
+const SLOW_MARGIN: Duration = Duration::from_millis(1);
 /// With more prompt validators beyond a quorum, a slow one is unlikely to be needed soon.
 const MAX_PROMPT_SPARES: usize = 2;
 /// Half of a gateway's timeout.
@@ -384,12 +386,9 @@ impl Peers {
         candidates: ValidatorSet,
         count: usize,
     ) -> Selection {
-        let (ranking, size) = (self.rank_validators(now, class), self.peers.len());
+        let ranking = self.rank_validators(now, class);
         let (near, useful) = (ranking.get_near(), ranking.get_useful() & candidates);
-        let limit = match self.spare_votes {
-            SpareVotes::All => size,
-            SpareVotes::Count(spare_count) => count + usize::from(spare_count),
-        };
+        let limit = self.add_spares(count);
         // The near validators take turns. Distant ones only fill the remainder, nearest first.
         let (mut expected, rotation) =
             (ValidatorSet::default(), &mut self.rotations[class as usize]);
@@ -408,6 +407,13 @@ impl Peers {
         };
         let hedge_delay = (2 * ranking.quorum_score + HEDGE_MARGIN).min(MAX_HEDGE_DELAY);
         Selection { recipients, expected, hedge_delay }
+    }
+
+    fn add_spares(&self, count: usize) -> usize {
+        match self.spare_votes {
+            SpareVotes::All => self.peers.len(),
+            SpareVotes::Count(spare_count) => count + usize::from(spare_count),
+        }
     }
 
     /// Returns those of `candidates` that are as good as the best of them. Lagging ones come last.
@@ -440,6 +446,20 @@ impl Peers {
         self.connected.iter().filter(|index| get_delay(*index) > max_delay).collect()
     }
 
+    /// Returns the lagging validators, and any others whose votes take 1.5 times the median, if `count` validators
+    /// and the spares are faster. Those complete most quorums, long before they lag.
+    pub fn find_slowest(&self, now: Duration, count: usize) -> ValidatorSet {
+        let get_latency = |index| self.estimate_vote_latency(now, index).unwrap_or_default();
+        let mut latencies = Vec::from_iter(self.connected.iter().map(get_latency));
+        latencies.sort_unstable();
+        let Some(&kept_latency) = latencies.get(self.add_spares(count) - 1) else {
+            return self.find_lagging(now);
+        };
+        let max_latency = kept_latency.max(latencies[latencies.len() / 2] * 3 / 2 + SLOW_MARGIN);
+        let slowest = self.connected.iter().filter(|index| get_latency(*index) > max_latency);
+        self.find_lagging(now) | slowest.collect()
+    }
+
     /// Returns whether a quorum is possible without the slow validators, with at most [`MAX_PROMPT_SPARES`] spares.
     pub fn may_need_slow_validator(&self, now: Duration) -> bool {
         let has_backlog = |index: &ValidatorIndex| self.get_peer(*index).has_certificate_backlog();
@@ -469,6 +489,12 @@ impl Peers {
     ) -> Option<Duration> {
         let votes = &self.get_peer(validator).windows[RequestClass::Vote as usize];
         (votes.get_idle_duration(now) <= FAILURE_SCORE).then(|| votes.estimate_latency(now))
+    }
+
+    /// Returns the part of the vote latency that exceeds the connection's lowest round trip.
+    pub fn estimate_vote_delay(&self, now: Duration, validator: ValidatorIndex) -> Duration {
+        let round_trip = self.get_peer(validator).status.get_min_round_trip().unwrap_or_default();
+        self.estimate_vote_latency(now, validator).unwrap_or_default().saturating_sub(round_trip)
     }
 
     pub fn estimate_latency(

@@ -121,7 +121,8 @@ impl<T: Clone> OpenBatch<T> {
         };
         let mut round = Round::new(request.initial.class);
         if threshold < context.get_quorum() {
-            round = round.spare_validators(context.peers.find_lagging(context.get_time()));
+            round =
+                round.spare_validators(context.peers.find_slowest(context.get_time(), threshold));
         }
         let recipients = round.poll_recipients(context, recipient_count);
         request.send_request(context, recipients);

@@ -74,7 +74,7 @@ impl<T> Guesses<T> {
             let request = Request::ReadAccounts(accounts.map(|(address, _)| address).collect());
             let request = context.encode_request(Component::Preflights, request);
             let mut round = Round::new(RequestClass::Read)
-                .spare_validators(context.peers.find_lagging(context.get_time()));
+                .spare_validators(context.peers.find_slowest(context.get_time(), 1));
             let recipients = round.poll_recipients(context, 1);
             context.send_request(recipients, &request);
             self.reads.push(OpenRead {

@@ -1,8 +1,8 @@
 //! A needed validator whose votes queue gets only the requests that no other can answer.
 
-use quorumpay_driver::{DriverConfig, Operation, Outcome, Reply};
+use quorumpay_driver::{CoordinateHints, DriverConfig, Operation, Outcome, Reply};
 use quorumpay_protocol::{
-    Amount, Sequence, ValidatorIndex, message::Request, testing::TestNetwork,
+    Amount, Sequence, ValidatorIndex, message::Request, preflight::Preflight, testing::TestNetwork,
 };
 
 use crate::{
@@ -96,4 +96,48 @@ fn lookups_spare_the_lagging_validator() {
     }
     let is_lookup = |request: &Request| matches!(request, Request::GetCertificate(_));
     assert_eq!(count_lagging_requests(&simulation, is_lookup), 0);
+}
+
+#[test]
+fn partial_batches_spare_a_validator_that_is_slower_than_most() {
+    for (queueing_delay_ms, is_spared) in [(0, false), (8, true)] {
+        let config = DriverConfig { monitors_activity: true, ..DriverConfig::default() };
+        let mut simulation = Simulation::with_config(16, config);
+        simulation.disconnect_validators(0..5);
+        simulation.set_queueing_delay(6..7, queueing_delay_ms);
+        simulation.run_load(50);
+        for nonce in 0..5 {
+            let recipients = vec![TestNetwork::derive_address(0)];
+            let preflight = Preflight::for_recipients([nonce; 16], recipients);
+            let tag = simulation.submit_operation(Operation::Preflight(preflight.into()));
+            simulation.run_load(10);
+            assert!(matches!(simulation.get_reply(tag), Reply::Preflight(_)));
+        }
+        let is_preflight = |request: &Request| matches!(request, Request::Preflight(_));
+        assert_eq!(count_lagging_requests(&simulation, is_preflight) == 0, is_spared);
+    }
+}
+
+#[test]
+fn batching_delay_doubles_only_for_a_needed_validator_that_is_slow_and_lacks_cpu_time() {
+    for (down_count, queueing_delay_ms, behavior, expected_count) in [
+        (2, 12, Behavior::LacksCpuTime, 10),
+        (1, 12, Behavior::LacksCpuTime, 20),
+        (2, 8, Behavior::LacksCpuTime, 20),
+        (2, 12, Behavior::Honest, 20),
+    ] {
+        let config = DriverConfig {
+            monitors_activity: true,
+            coordinate_hints: CoordinateHints::OnDemand,
+            ..DriverConfig::default()
+        };
+        let mut simulation = Simulation::with_config(7, config);
+        simulation.disconnect_validators(0..down_count);
+        simulation.set_behavior(6..7, behavior);
+        simulation.set_queueing_delay(6..7, queueing_delay_ms);
+        simulation.run_load(100);
+        let earlier_count = simulation.records.len();
+        simulation.run_load(100);
+        assert_eq!(simulation.records.len() - earlier_count, expected_count);
+    }
 }
