@@ -71,9 +71,8 @@ pub fn check_signatures(input: &[u8]) {
         assert_eq!(backend.find_invalid_with_hints(&batch, &mut hints), expected.1, "{backend:?}");
         let is_valid = backend.verify_batch_with_hints(&batch, &mut hints);
         assert_eq!(is_valid, expected.0, "{backend:?} with its own hints");
-        let selectors = batch.iter().flat_map(|signed| [signed.digest[3], signed.digest[4]]);
-        for (x, selector) in hints.as_flattened_mut().as_chunks_mut().0.iter_mut().zip(selectors) {
-            mutate_coordinate(x, selector);
+        for (hint, signed) in hints.iter_mut().zip(&batch) {
+            mutate_coordinate(hint, signed.digest[3]);
         }
         let is_valid = backend.verify_batch_with_hints(&batch, &mut hints);
         assert_eq!(is_valid, expected.0, "{backend:?} with mutated hints");

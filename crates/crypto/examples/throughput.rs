@@ -79,7 +79,7 @@ fn report_distinct_keys(backend: Backend, keys: &[SigningKey]) {
     assert!(backend.verify_batch_with_hints(&pool, &mut hints));
     for (label, hints) in [
         ("missing hints, which it produces", vec![MISSING_HINT; POOL_SIZE]),
-        ("wrong hints", vec![[7; 64]; POOL_SIZE]),
+        ("wrong hints", vec![[7; 32]; POOL_SIZE]),
         ("correct hints", hints),
     ] {
         let pairs: Vec<_> = pool.chunks(1024).zip(hints.chunks(1024)).collect();

@@ -62,7 +62,7 @@ fn list_hint_variants(produced: &[CoordinateHint]) -> Vec<Vec<CoordinateHint>> {
     ];
     let mutate_hints = |select_mutation: &dyn Fn(usize) -> usize| {
         let mut hints = produced.to_vec();
-        for (index, x) in hints.as_flattened_mut().as_chunks_mut().0.iter_mut().enumerate() {
+        for (index, x) in hints.iter_mut().enumerate() {
             *x = mutations[select_mutation(index)](*x);
         }
         hints
@@ -301,7 +301,7 @@ fn kernels_produce_equal_hints_in_every_chunk_and_replace_wrong_ones() {
     let mut expected = None;
     // The first backend is the library, which produces no hints.
     for backend in Backend::list_supported().into_iter().skip(1) {
-        for initial_hint in [MISSING_HINT, [7; 64]] {
+        for initial_hint in [MISSING_HINT, [7; 32]] {
             let mut hints = vec![initial_hint; batch.len()];
             assert!(backend.verify_batch_with_hints(&batch, &mut hints));
             assert!(!hints.contains(&initial_hint), "{backend:?}");

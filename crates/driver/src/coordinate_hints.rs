@@ -9,7 +9,7 @@ use crate::ValidatorSet;
 /// The time between two `GetHintDemand` requests to a validator, while batches are sent.
 const HINT_DEMAND_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Who gets the x-coordinates that the sender's own verification found. They add 64 bytes per transfer, and
+/// Who gets the x-coordinates that the sender's own verification found. They add 32 bytes per transfer, and
 /// save a voter a third of its signature check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CoordinateHints {

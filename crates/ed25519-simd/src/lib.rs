@@ -14,6 +14,7 @@
 //! | `common::signing` | signing for a load generator, with the feature `disposable-keys` |
 //! | `common::msm` | multi-scalar multiplication: Pippenger's and Straus's methods |
 //! | `common::{point, decompress}` | curve arithmetic and decoding |
+//! | `common::hints` | the x-coordinates of a signature's two points, from their sum |
 //! | `common::{field, element}` | arithmetic modulo `2^255 - 19` |
 //! | `common::{scalar, challenge, sha512}` | arithmetic modulo `L`, and the scalar `k` |
 //! | `ifma`, `avx2` | the vector type and the field multiplication of each instruction set |

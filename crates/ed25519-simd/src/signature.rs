@@ -11,12 +11,12 @@ pub struct SignedDigest {
     pub signature: [u8; 64],
 }
 
-/// The claimed x-coordinates of a signature's points `A` and `R`, in 32 little-endian bytes each.
+/// The claimed sum of the x-coordinates of a signature's points `A` and `R`, in little-endian bytes.
 /// A correct hint saves two square roots. Validity never depends on it, so it needs no trust.
-pub type CoordinateHint = [u8; 64];
+pub type CoordinateHint = [u8; 32];
 
 /// The hint of a signature whose x-coordinates are unknown.
-pub const MISSING_HINT: CoordinateHint = [0; 64];
+pub const MISSING_HINT: CoordinateHint = [0; 32];
 
 /// A signature by one key of a fixed set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

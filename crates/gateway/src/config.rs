@@ -45,7 +45,7 @@ pub struct Config {
     /// The validators beyond a quorum that are asked to vote on each batch: 3, or `"all"`.
     pub spare_votes: Option<SpareVotes>,
     /// Whether every voter or none gets coordinate hints. By default, those that lack CPU time do. Hints save
-    /// a voter a third of its signature check, but for all voters they add a third to the gateway's traffic,
+    /// a voter a third of its signature check, but for all voters they add a sixth to the gateway's traffic,
     /// which is its first limit (journal/separate-machines.md).
     pub coordinate_hints: Option<bool>,
     /// The number of threads for the binary interface, and of those for the validators' connections: one per core,

@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    BatchId, CertificateError, CoordinateHint, Domain, Hash, IndexSet, NetworkId, RecordId,
+    BatchId, CertificateError, Domain, Hash, HintList, IndexSet, NetworkId, RecordId,
     SignedTransfer, Transfer, TransferId, VoteList, codec, compute_transfer_ids,
     limits::{MAX_BATCH_OUTPUTS, MAX_BATCH_TRANSFERS},
     merkle::MerkleTree,
@@ -31,30 +31,18 @@ impl BorshDeserialize for Batch {
     }
 }
 
-/// A batch with one hint per transfer, which makes the sender's signature cheaper to verify. The
-/// hints are neither hashed, signed nor stored. They add at most 256 KiB to a frame of 2.3 MB.
+/// A batch with its coordinate hints.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct HintedBatch {
     pub batch: Arc<Batch>,
-    pub hints: Vec<CoordinateHint>,
+    pub hints: HintList,
 }
 
 impl BorshDeserialize for HintedBatch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let batch = Arc::new(Batch::deserialize_reader(reader)?);
-        let hints: Vec<CoordinateHint> = codec::read_list(reader)?;
-        check_hint_count(hints.len(), batch.transfers.len())?;
-        Ok(Self { batch, hints })
+        Ok(Self { hints: HintList::read(reader, batch.transfers.len())?, batch })
     }
-}
-
-pub(crate) fn check_hint_count(hint_count: usize, transfer_count: usize) -> io::Result<()> {
-    if hint_count != transfer_count {
-        return Err(codec::build_decode_error(format!(
-            "batch has {hint_count} coordinate hints for {transfer_count} transfers"
-        )));
-    }
-    Ok(())
 }
 
 /// The transfers at `indexes` of a batch of `leaf_count`, and the hashes that cover its other leaves.

@@ -22,6 +22,7 @@ pub mod evidence;
 pub mod expiry;
 pub mod genesis;
 mod hash;
+mod hint_list;
 mod incarnation;
 mod index_set;
 pub mod issuer;
@@ -67,6 +68,7 @@ pub use hash::{
     BatchId, ChainHash, CommitteeId, Domain, EntryId, Hash, NetworkId, RecordId, StateRoot,
     TransferId,
 };
+pub use hint_list::HintList;
 pub use incarnation::{Announcement, Incarnation, IncarnationVector};
 pub use index_set::IndexSet;
 pub use key_change::{KeyChange, KeyChangeError, KeyId, KeyProposal, KeyVersion};

@@ -8,9 +8,9 @@ use std::{io, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Address, Batch, BatchId, CoordinateHint, Signature, SignedTransfer,
-    batch::{check_hint_count, check_output_total},
-    codec::{self, build_decode_error},
+    Address, Batch, BatchId, HintList, Signature, SignedTransfer,
+    batch::check_output_total,
+    codec::build_decode_error,
     compact::{AccountIndex, push_transfer, read_transfer},
     limits::MAX_BATCH_TRANSFERS,
 };
@@ -37,8 +37,7 @@ pub struct PrefixedBatch {
     pub batch: Arc<Batch>,
     /// For each transfer, whether its sender and then each recipient is truncated.
     pub is_truncated: Vec<bool>,
-    /// Empty, or one per transfer.
-    pub hints: Vec<CoordinateHint>,
+    pub hints: HintList,
 }
 
 impl PrefixedBatch {
@@ -90,10 +89,7 @@ impl BorshDeserialize for PrefixedBatch {
             transfers.push(SignedTransfer { transfer, signature });
             check_output_total(accounts.len() - transfers.len())?;
         }
-        let hints: Vec<CoordinateHint> = codec::read_list(reader)?;
-        if !hints.is_empty() {
-            check_hint_count(hints.len(), transfers.len())?;
-        }
+        let hints = HintList::read(reader, transfers.len())?;
         let is_truncated = accounts.iter().map(Option::is_some).collect();
         Ok(Self { batch_id, batch: Arc::new(Batch { transfers }), is_truncated, hints })
     }

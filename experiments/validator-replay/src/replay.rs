@@ -185,7 +185,7 @@ impl Connection {
         let dispatch_time = start.elapsed();
         let has_hints = batch.is_some() && self.decide_hints(dispatch_time);
         if let (Request::PrefixedVote(prefixed), false) = (&mut request, has_hints) {
-            prefixed.hints.clear();
+            prefixed.hints = Default::default();
         }
         let response = match &batch {
             Some(batch) => self.request_vote(request, batch).await?,

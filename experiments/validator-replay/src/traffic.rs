@@ -12,9 +12,10 @@ use quorumpay_harness::{
     disposable_key::sign_transfers,
 };
 use quorumpay_protocol::{
-    Amount, Batch, BatchId, BatchTree, EquivocationProof, IndexSet, MISSING_HINT, Memo, Network,
-    Output, PrefixedBatch, SenderSignatures, Sequence, SignedTransfer, SigningKey, Slot, Transfer,
-    ValidatorIndex, Vote, VoteBody, access::SlotQuery, message::Request, preflight::PreflightBatch,
+    Amount, Batch, BatchId, BatchTree, EquivocationProof, HintList, IndexSet, MISSING_HINT, Memo,
+    Network, Output, PrefixedBatch, SenderSignatures, Sequence, SignedTransfer, SigningKey, Slot,
+    Transfer, ValidatorIndex, Vote, VoteBody, access::SlotQuery, message::Request,
+    preflight::PreflightBatch,
 };
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
@@ -280,7 +281,7 @@ impl Generator<'_> {
             batch_id: prepared.id,
             batch,
             is_truncated,
-            hints,
+            hints: HintList::new(&hints),
         });
         let mut events = vec![build_event(request, Kind::Batch(prepared.clone()))];
 

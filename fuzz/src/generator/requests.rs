@@ -2,7 +2,7 @@
 
 use quorumpay_client::Operation;
 use quorumpay_protocol::{
-    Address, Announcement, BatchCertificate, CheckpointRank, HintedBatch, Incarnation,
+    Address, Announcement, BatchCertificate, CheckpointRank, HintList, HintedBatch, Incarnation,
     LockPosition, PartialBatch, PrefixedBatch, Signed, Slot, ValidatorIndex,
     access::{AccountQuery, DelegationBody, SlotProof, SlotQuery, TransferProof},
     limits::MAX_LIST_LENGTH,
@@ -38,7 +38,7 @@ impl Generator<'_> {
         let tree = if self.choose_rarely(8) { self.generate_tree() } else { build_tree(&batch) };
         let addresses = batch.transfers.iter().flat_map(|signed| signed.transfer.iter_addresses());
         let is_truncated = addresses.map(|_| self.choose_index(2) == 0).collect();
-        let hints = vec![[1; 64]; self.choose_index(2) * batch.transfers.len()];
+        let hints = HintList::new(&vec![[1; 32]; self.choose_index(3) * batch.transfers.len()]);
         PrefixedBatch { batch_id: tree.get_batch_id(), batch, is_truncated, hints }
     }
 
@@ -50,7 +50,8 @@ impl Generator<'_> {
             2 if self.choose_rarely(2) => Request::PrefixedVote(self.generate_prefixed_batch()),
             2 => {
                 let batch = self.generate_batch();
-                let hints = vec![[self.choose_index(256) as u8; 64]; batch.transfers.len()];
+                let hints =
+                    HintList::new(&vec![[self.choose_index(256) as u8; 32]; batch.transfers.len()]);
                 Request::HintedVote(HintedBatch { batch, hints })
             }
             3 | 4 => {

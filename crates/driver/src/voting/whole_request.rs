@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use quorumpay_protocol::{
-    Batch, BatchId, CoordinateHint, HintedBatch, MISSING_HINT, PrefixedBatch, ValidatorIndex,
+    Batch, BatchId, HintList, HintedBatch, MISSING_HINT, PrefixedBatch, ValidatorIndex,
     message::Request,
 };
 
@@ -20,8 +20,7 @@ pub struct WholeRequest {
     pub id: u64,
     batch_id: BatchId,
     batch: Arc<Batch>,
-    /// Empty, or one per transfer.
-    hints: Vec<CoordinateHint>,
+    hints: HintList,
     /// For each address, the shortest form that has it in full.
     address_forms: Vec<Form>,
     /// By form: the request without and with hints, each encoded at its first use.
@@ -37,7 +36,8 @@ impl WholeRequest {
         let hints = candidates.iter().map(|candidate| candidate.coordinate_hint);
         let has_hints =
             context.hint_policy.is_enabled() && hints.clone().any(|hint| hint != MISSING_HINT);
-        let hints = if has_hints { hints.collect() } else { Vec::new() };
+        let hints =
+            if has_hints { HintList::new(&Vec::from_iter(hints)) } else { HintList::default() };
         let address_forms =
             Form::classify_addresses(&candidates, context.network.get_opening_fee());
         let leaves = Leaves::new(candidates);
@@ -90,7 +90,7 @@ impl WholeRequest {
 
     fn encode_request(&self, form: Form, has_hints: bool) -> EncodedRequest {
         let (batch_id, batch) = (self.batch_id, self.batch.clone());
-        let hints = if has_hints { self.hints.clone() } else { Vec::new() };
+        let hints = if has_hints { self.hints.clone() } else { HintList::default() };
         let request = match form {
             Form::Full if hints.is_empty() => Request::Vote(batch),
             Form::Full => Request::HintedVote(HintedBatch { batch, hints }),

@@ -2,7 +2,8 @@
 
 use quorumpay_driver::{CoordinateHints, DriverConfig, SpareVotes};
 use quorumpay_protocol::{
-    Batch, CoordinateHint, HintedBatch, MISSING_HINT, SenderSignatures, Sequence, ValidatorIndex,
+    Batch, CoordinateHint, HintList, HintedBatch, MISSING_HINT, SenderSignatures, Sequence,
+    ValidatorIndex,
     limits::{MAX_BATCH_OUTPUTS, MAX_OUTPUTS},
     message::Request,
     testing::TestNetwork,
@@ -61,7 +62,7 @@ fn vote_requests_carry_the_hints_that_verification_produced_when_configured() {
     let expected = if hints == [MISSING_HINT] {
         Request::Vote(batch.into())
     } else {
-        Request::HintedVote(HintedBatch { batch: batch.into(), hints })
+        Request::HintedVote(HintedBatch { batch: batch.into(), hints: HintList::new(&hints) })
     };
     assert_eq!(simulation.count_requests(|request| *request == expected), 30);
 }

@@ -17,6 +17,7 @@ use super::challenge::compute_challenges;
 use super::decompress::{
     BASE_POINT_X, NEGATED_BASE_POINT, append_hinted_points, append_points, decompress_points,
 };
+use super::hints::{compute_hints, expand_hints};
 use super::msm::{self, Buckets, MultipleTable, WindowSums};
 use super::point::AffinePoint;
 use super::scalar::{Multiplier, ScalarSum, reduce_wide, split_scalar};
@@ -77,7 +78,7 @@ fn check_equation(
     let base_index = batch.len();
     let all_decoded = match hints {
         [] => append_points(encodings, points),
-        _ => decode_with_hints(encodings, bytemuck::cast_slice_mut(hints), coordinates, points),
+        _ => decode_with_hints(encodings, hints, coordinates, points),
     };
     if !all_decoded {
         return false;
@@ -101,20 +102,18 @@ fn check_equation(
 #[apply(vectorized)]
 fn decode_with_hints(
     encodings: &[[u8; 32]],
-    hints: &mut [[[u8; 32]; 2]],
+    hints: &mut [CoordinateHint],
     coordinates: &mut Vec<[u8; 32]>,
     points: &mut Vec<AffinePoint>,
 ) -> bool {
     let base_index = hints.len();
     coordinates.resize(encodings.len(), [0; 32]);
     coordinates[base_index] = BASE_POINT_X;
-    for (index, hint) in hints.iter().enumerate() {
-        [coordinates[index], coordinates[base_index + 1 + index]] = *hint;
-    }
+    let (keys, commitments) = (&encodings[..base_index], &encodings[base_index + 1..]);
+    let (key_coordinates, rest) = coordinates.split_at_mut(base_index);
+    expand_hints(hints, keys, commitments, key_coordinates, &mut rest[1..]);
     let all_decoded = append_hinted_points(encodings, coordinates, points);
-    for (index, hint) in hints.iter_mut().enumerate() {
-        *hint = [coordinates[index], coordinates[base_index + 1 + index]];
-    }
+    compute_hints(&coordinates[..base_index], &coordinates[base_index + 1..], hints);
     all_decoded
 }
 

@@ -12,8 +12,7 @@ use macro_rules_attribute::apply;
 use super::element::raise_to_p_minus_5_over_8;
 use super::field::Element;
 use super::point::AffinePoint;
-use super::vector::transpose_columns;
-use super::words::load_words;
+use super::words::{load_words, store_words};
 use crate::lanes::{ALL_LANES, LANE_COUNT, Mask};
 
 /// The encoding of `-B`, the negated base point.
@@ -94,8 +93,7 @@ pub fn append_hinted_points(
     let (mut unsolved_groups, mut all_decoded) = (unsolved_groups.into_iter(), true);
     solve_equations(&unsolved_encodings, &mut |x, y, decoded| {
         let (index, claims) = unsolved_groups.next().expect("each group has one solution");
-        let solutions: [[u8; 32]; LANE_COUNT] = bytemuck::cast(transpose_columns(x.to_words()));
-        claims.copy_from_slice(&solutions[..claims.len()]);
+        store_words(x.to_words(), claims);
         points[index] = AffinePoint::new(x, y);
         all_decoded &= decoded == ALL_LANES;
     });
@@ -116,11 +114,11 @@ fn check_claims(encodings: &[[u8; 32]], claims: &[[u8; 32]]) -> Option<AffinePoi
 
 /// The curve equation solved for x: `x^2 = u / v`.
 #[derive(Clone, Copy)]
-struct Equation {
+pub struct Equation {
     y: Element,
-    u: Element,
+    pub u: Element,
     /// Never zero, because `-1 / d` is not a square.
-    v: Element,
+    pub v: Element,
     odd_x: Mask,
 }
 
@@ -145,7 +143,7 @@ impl Equation {
     const EMPTY: Self = Self { y: Element::ZERO, u: Element::ZERO, v: Element::ZERO, odd_x: 0 };
 
     #[apply(vectorized)]
-    fn new(encodings: &[[u8; 32]]) -> Self {
+    pub fn new(encodings: &[[u8; 32]]) -> Self {
         let words = load_words(encodings, |encoding| encoding);
         let y = Element::from_words(&words);
         let y_squared = y.square();

@@ -8,6 +8,7 @@ mod challenge;
 pub mod decompress;
 mod element;
 mod field;
+mod hints;
 pub mod individual;
 mod msm;
 mod point;

@@ -17,10 +17,12 @@ use super::decompress::{
     BASE_POINT_X, NEGATED_BASE_POINT, append_hinted_points, append_points, decompress_points,
 };
 use super::field::{Element, Unreduced};
+use super::hints::{compute_hints, expand_hints};
 use super::msm::{self, Buckets};
 use super::scalar::Multiplier;
 use super::sha512::hash_parts;
 use super::vector::Vector;
+use crate::MISSING_HINT;
 use crate::lanes::LANE_COUNT;
 use crate::test_runner::Test;
 
@@ -36,6 +38,7 @@ pub const TESTS: &[Test] = list_tests![
     sha512_matches_the_library,
     decompression_accepts_the_same_encodings_as_the_library,
     a_claimed_root_of_either_sign_is_accepted_and_any_other_claim_is_replaced,
+    a_hint_gives_both_coordinates_whatever_the_other_hints_are,
     multi_scalar_multiplication_matches_the_library_at_every_window_width,
 ];
 
@@ -226,6 +229,35 @@ kernel_test! {
             claims[wrong_index][rng.random_range(0..31)] ^= 1;
             assert!(append_hinted_points(&encodings, &mut claims, &mut Vec::new()));
             assert_eq!(claims, expected);
+        }
+    }
+}
+
+kernel_test! {
+    fn a_hint_gives_both_coordinates_whatever_the_other_hints_are(rng) {
+        let mut modulus = [0xff; 32];
+        (modulus[0], modulus[31]) = (0xed, 0x7f);
+        for count in 1..=40 {
+            let scalars = rng.random_iter::<u128>().take(2 * count).map(Scalar::from);
+            let encodings =
+                Vec::from_iter(scalars.map(|scalar| EdwardsPoint::mul_base(&scalar).compress().0));
+            let mut roots = vec![[0; 32]; 2 * count];
+            assert!(append_hinted_points(&encodings, &mut roots, &mut Vec::new()));
+            let (mut hints, other_index) = (vec![MISSING_HINT; count], rng.random_range(0..count));
+            compute_hints(&roots[..count], &roots[count..], &mut hints);
+
+            for other_hint in [hints[other_index], rng.random(), modulus, MISSING_HINT] {
+                let is_correct = std::mem::replace(&mut hints[other_index], other_hint) == other_hint;
+                let mut claims = vec![[0; 32]; 2 * count];
+                let (key_claims, commitment_claims) = claims.split_at_mut(count);
+                let (keys, commitments) = encodings.split_at(count);
+                expand_hints(&hints, keys, commitments, key_claims, commitment_claims);
+                for (position, index) in (0..count).chain(0..count).enumerate() {
+                    let is_skipped = hints[index - index % LANE_COUNT] == MISSING_HINT;
+                    let expected = !is_skipped && (is_correct || index != other_index);
+                    assert_eq!(claims[position] == roots[position], expected, "{position} of {count}");
+                }
+            }
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use bytemuck::cast;
 
-use super::vector::{Vector, transpose_rows};
-use crate::lanes::{limbs, unroll};
+use super::vector::{Vector, transpose_columns, transpose_rows};
+use crate::lanes::{LANE_COUNT, limbs, unroll};
 
 /// Loads 32 bytes from each of 1 to 8 `items` as four little-endian words, one item per lane.
 /// The remaining lanes repeat the last item, so they are valid exactly if that item is.
@@ -13,6 +13,13 @@ pub fn load_words<T>(items: &[T], get_bytes: impl Fn(&T) -> &[u8; 32]) -> [Vecto
     transpose_rows(unroll!(lane in [0, 1, 2, 3, 4, 5, 6, 7] => {
         cast(*get_bytes(&items[lane.min(last_index)]))
     }))
+}
+
+/// Stores the first lanes of `words` to the 1 to 8 `items`.
+#[inline(always)]
+pub fn store_words(words: [Vector; 4], items: &mut [[u8; 32]]) {
+    let lanes: [[u8; 32]; LANE_COUNT] = cast(transpose_columns(words));
+    items.copy_from_slice(&lanes[..items.len()]);
 }
 
 /// Returns bits `offset..offset + bit_count` of the little-endian integer `words`, for `bit_count`

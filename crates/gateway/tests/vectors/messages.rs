@@ -9,7 +9,7 @@ use quorumpay_client::{
 };
 use quorumpay_protocol::{
     AccountState, Amount, ArchivePosition, Batch, BatchCertificate, BatchId, Certificate,
-    CheckpointRank, EntryId, EquivocationProof, HintedBatch, Incarnation, IndexSet,
+    CheckpointRank, EntryId, EquivocationProof, HintList, HintedBatch, Incarnation, IndexSet,
     KEY_PREFIX_BYTES, KeyVersion, LockPosition, NetworkEntry, PartialBatch, PrefixedBatch,
     RecordId, Sequence, Signed, SignedTransfer, TransferId, ValidatorIndex,
     access::{AccessError, AccountQuery, DelegationBody, SlotProof, SlotQuery},
@@ -120,7 +120,7 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         Request::Audit { start: 1, seed: 2, bucket: Some(3) },
         Request::HintedVote(HintedBatch {
             batch: Batch { transfers: vec![signed.clone()] }.into(),
-            hints: vec![[6; 64]],
+            hints: HintList::new(&[[6; 32]]),
         }),
         Request::FetchCompactRecords([1, 2].map(ArchivePosition).into()),
         Request::ApplyCompact(vec![(RecordId([5; 32]), encode_compact(certificate))]),
@@ -262,7 +262,7 @@ fn truncate_sender(mut signed: SignedTransfer) -> PrefixedBatch {
     signed.transfer.iter_addresses_mut().next().unwrap().0[KEY_PREFIX_BYTES..].fill(0);
     let is_truncated = (0..=signed.transfer.count_outputs()).map(|index| index == 0).collect();
     let batch = Batch { transfers: vec![signed] }.into();
-    PrefixedBatch { batch_id: BatchId([4; 32]), batch, is_truncated, hints: Vec::new() }
+    PrefixedBatch { batch_id: BatchId([4; 32]), batch, is_truncated, hints: HintList::default() }
 }
 
 fn list_responses(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Response> {

@@ -128,7 +128,7 @@ fn no_batch_of_transfers_decodes_with_a_cancellation() {
         batch_id: Default::default(),
         batch: Arc::new(Batch { transfers: vec![signed] }),
         is_truncated: vec![true],
-        hints: Vec::new(),
+        hints: Default::default(),
     };
     assert_eq!(codec::decode::<PrefixedBatch>(&codec::encode(&prefixed)), Err(error));
 }

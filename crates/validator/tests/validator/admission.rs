@@ -1,7 +1,7 @@
 //! Overload, invalid signatures, unauthorized requests and a full disk.
 
 use quorumpay_protocol::{
-    Batch, HintedBatch, codec,
+    Batch, HintList, HintedBatch, codec,
     message::{Rejection, Request, Response},
     recovery::RecoveryInput,
 };
@@ -98,7 +98,10 @@ fn wrong_hints_change_no_response_in_a_job_of_hinted_and_plain_batches() {
     transfers[11].signature = transfers[0].signature;
     let build_hinted_request = |transfers: &[_]| {
         let batch = Batch { transfers: transfers.to_vec() }.into();
-        Request::HintedVote(HintedBatch { batch, hints: vec![[7; 64]; transfers.len()] })
+        Request::HintedVote(HintedBatch {
+            batch,
+            hints: HintList::new(&vec![[7; 32]; transfers.len()]),
+        })
     };
     let requests = [
         build_hinted_request(&transfers[..5]),
@@ -115,13 +118,13 @@ fn wrong_hints_change_no_response_in_a_job_of_hinted_and_plain_batches() {
 }
 
 #[test]
-fn hinted_batch_decodes_only_with_one_hint_per_transfer() {
+fn hinted_batch_decodes_only_with_at_most_one_pair_of_hints_per_transfer() {
     let transfers = vec![Cluster::start(4, 1).sign_transfer(0, 1)];
-    for hint_count in 0..3 {
+    for hint_count in 0..5 {
         let batch = Batch { transfers: transfers.clone() }.into();
-        let hinted = HintedBatch { batch, hints: vec![[7; 64]; hint_count] };
+        let hinted = HintedBatch { batch, hints: HintList::new(&vec![[7; 32]; hint_count]) };
         let decoded = codec::decode::<HintedBatch>(&codec::encode(&hinted));
-        assert_eq!(decoded.ok(), (hint_count == 1).then_some(hinted));
+        assert_eq!(decoded.ok(), (hint_count <= 2).then_some(hinted));
     }
 }
 

@@ -23,7 +23,8 @@ fn build_request(cluster: &Cluster, transfers: &[SignedTransfer]) -> Request {
     let tree = BatchTree::build(&batch.compute_ids(cluster.test.network.get_id()));
     let addresses = transfers.iter().flat_map(|signed| signed.transfer.iter_addresses());
     let (batch_id, is_truncated) = (tree.get_batch_id(), vec![true; addresses.count()]);
-    let prefixed = PrefixedBatch { batch_id, batch: batch.into(), is_truncated, hints: Vec::new() };
+    let prefixed =
+        PrefixedBatch { batch_id, batch: batch.into(), is_truncated, hints: Default::default() };
     codec::decode(&codec::encode(&Request::PrefixedVote(prefixed))).unwrap()
 }
 

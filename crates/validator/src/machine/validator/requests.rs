@@ -39,9 +39,11 @@ impl Validator {
         let Self { context, scheduler, recovery, archive_server: server, .. } = self;
         let votes = &mut self.vote_pipelines[permit.class as usize];
         match request {
-            Request::Vote(batch) => {
-                votes.stage_batch(context.now, permit, VoteRequest::Whole(batch, Vec::new()))
-            }
+            Request::Vote(batch) => votes.stage_batch(
+                context.now,
+                permit,
+                VoteRequest::Whole(batch, Default::default()),
+            ),
             Request::HintedVote(HintedBatch { batch, hints }) => {
                 votes.stage_batch(context.now, permit, VoteRequest::Whole(batch, hints))
             }

@@ -6,8 +6,8 @@ use quorumpay_ledger::{
     AccountFinder, HashedBatch, PrecheckResult, ResolvedAccounts, mark_invalid_recipients,
 };
 use quorumpay_protocol::{
-    Announcement, Batch, BatchId, BatchTree, CoordinateHint, IndexSet, MISSING_HINT, Network,
-    PartialBatch, PrefixedBatch, SenderSignatures, VoteBody,
+    Announcement, Batch, BatchId, BatchTree, CoordinateHint, HintList, IndexSet, MISSING_HINT,
+    Network, PartialBatch, PrefixedBatch, SenderSignatures, VoteBody,
     message::{RefusalReason, Rejection, VoteReply},
     verify_endorsements,
 };
@@ -15,8 +15,7 @@ use quorumpay_protocol::{
 use crate::machine::{admission::AdmissionPermit, signer::Signer};
 
 pub(crate) enum VoteRequest {
-    /// With no hints, or one per transfer.
-    Whole(Arc<Batch>, Vec<CoordinateHint>),
+    Whole(Arc<Batch>, HintList),
     Partial(PartialBatch),
     Prefixed(PrefixedBatch),
 }
@@ -134,9 +133,10 @@ fn prepare_batch(
         VoteRequest::Partial(partial) => {
             let tree = partial.build_tree(ids).map_err(|_| Rejection::MalformedBatch)?;
             precheck.endorsed_indexes = find_endorsed_offsets(network, &partial, &tree)?;
-            (tree, Some(partial.indexes), Vec::new())
+            (tree, Some(partial.indexes), HintList::default())
         }
     };
+    let hints = hints.into_hints(ids.len());
     Ok((PreparedBatch { hashed_batch, partial_indexes, precheck, tree }, hints))
 }
 
