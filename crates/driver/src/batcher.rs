@@ -133,7 +133,7 @@ impl<I> Batcher<I> {
         }
         self.next_full_batch_time =
             compute_batch_time(now, FULL_BATCH_DELAY, interval).min(self.next_batch_time);
-        let min_divided_count = match interval > FULL_BATCH_DELAY {
+        let min_divided_count = match interval > FULL_BATCH_DELAY || delay > self.delay {
             true => MIN_DIVIDED_QUEUED_BATCH_TRANSFERS,
             false => MIN_DIVIDED_BATCH_TRANSFERS,
         };

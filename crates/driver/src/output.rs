@@ -29,6 +29,8 @@ pub enum FrameKind {
     Deferrable,
     /// Transfers. No frame waits beyond it.
     Batch,
+    /// Preflights or reads, which change no state. Later frames may overtake it.
+    Read,
     Other,
 }
 
@@ -41,6 +43,9 @@ impl FrameKind {
             }
             Request::PartialVote(partial) if partial.indexes.len() < REQUEST_COST_IN_TRANSFERS => {
                 Self::Deferrable
+            }
+            Request::Preflight(_) | Request::PrefixedPreflight(_) | Request::ReadAccounts(_) => {
+                Self::Read
             }
             _ if request.get_batch().is_some() => Self::Batch,
             _ => Self::Other,

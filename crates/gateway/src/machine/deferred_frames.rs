@@ -28,11 +28,16 @@ impl DeferredFrames {
         let has_batch = frames.iter().any(|frame| frame.kind == FrameKind::Batch);
         self.frames.append(frames);
         let Some(batch_time) = batch_time.filter(|_| !has_batch) else {
+            // The votes need not wait for the packets of the reads, which are a third of the write.
+            self.frames.sort_by_key(|frame| frame.kind == FrameKind::Read);
             return frames.append(&mut self.frames);
         };
         let wait_end = batch_time + MAX_VERIFICATION_WAIT;
         let is_imminent = (batch_time..wait_end).contains(&timer.now);
-        let others = self.frames.iter().filter(|frame| frame.kind == FrameKind::Other);
+        let others = self
+            .frames
+            .iter()
+            .filter(|frame| matches!(frame.kind, FrameKind::Read | FrameKind::Other));
         let mut recipients = others.fold(ValidatorSet::default(), |set, f| set | f.validators);
         if is_imminent && !recipients.is_empty() {
             timer.arm_timeout(wait_end);

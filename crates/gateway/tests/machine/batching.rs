@@ -119,6 +119,19 @@ fn slow_validator_gets_one_write_for_each_batch_of_payments() {
 }
 
 #[test]
+fn batch_follows_the_certificates_of_its_write_and_precedes_the_reads() {
+    let mut simulation = start_simulation(10);
+    simulation.verification_delay_ms = 1;
+    simulation.run_load(55, |simulation, _| _ = submit_read(simulation));
+    let requests = Vec::from_iter(simulation.requests[0].iter().map(|(request, _)| request));
+    let last_requests = &requests[requests.len() - 3..];
+    assert!(
+        matches!(last_requests, [Request::Certify(_), Request::Vote(_), Request::ReadAccounts(_)]),
+        "{last_requests:?}"
+    );
+}
+
+#[test]
 fn read_after_a_lone_payment_leaves_at_once() {
     let mut simulation = start_simulation(10);
     simulation.submit_payment();
