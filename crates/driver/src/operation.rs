@@ -138,6 +138,22 @@ impl Operation {
         }
     }
 
+    /// Returns the slot of a transfer, or of the preflight before one.
+    pub fn get_payment_slot(&self) -> Option<Slot> {
+        match self {
+            Self::Submit { transfer, .. } => Some(*transfer.transfer.get_slot()),
+            Self::Preflight(signed) => signed.preflight.get_private_slot(),
+            _ => None,
+        }
+    }
+
+    /// Returns the [`Self::get_payment_slot`] of the account's operation after this one's result.
+    pub fn get_next_payment_slot(&self) -> Option<Slot> {
+        let Slot { sender, sequence } = self.get_payment_slot()?;
+        let step = u64::from(matches!(self, Self::Submit { .. }));
+        Some(Slot { sender, sequence: Sequence(sequence.0.checked_add(step)?) })
+    }
+
     /// Hashes what a wallet's retry has in common with this operation. A retry has a new nonce or ballot.
     pub fn hash_subject(&self, hasher: &mut impl Hasher) {
         (mem::discriminant(self), self.get_address()).hash(hasher);

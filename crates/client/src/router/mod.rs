@@ -19,7 +19,7 @@ mod gateway_set;
 mod operation;
 mod redelivery;
 mod replies;
-mod shed_tags;
+mod reserved_tags;
 mod timers;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -37,7 +37,7 @@ use self::{
     gateway_set::{Gateway, GatewaySet, Health, Link},
     operation::{OpenOperation, State, Submitter},
     redelivery::Redelivery,
-    shed_tags::ShedTags,
+    reserved_tags::{ReservedTags, TAG_STEP},
     timers::TimerQueue,
 };
 use crate::{
@@ -86,7 +86,7 @@ pub struct GatewayRouter {
     /// By the tag on the wire.
     operations: HashMap<u64, Box<OpenOperation>>,
     next_tag: u64,
-    shed_tags: ShedTags,
+    reserved_tags: ReservedTags,
     /// The address of the latest operation about an account of the caller.
     last_address: Option<Address>,
     redelivery: Redelivery,
@@ -114,7 +114,7 @@ impl GatewayRouter {
             network,
             operations: HashMap::default(),
             next_tag: 0,
-            shed_tags: ShedTags::default(),
+            reserved_tags: ReservedTags::default(),
             last_address: None,
             timers: TimerQueue::default(),
             next_timeout: None,
@@ -145,10 +145,10 @@ impl GatewayRouter {
         submitter: Submitter,
     ) {
         let mask = self.config.sent_tag_mask;
-        let shed_tag = self.shed_tags.take_tag(now, &operation);
-        let tag = shed_tag.unwrap_or(caller_tag & mask | self.next_tag & !mask);
+        let reserved_tag = self.reserved_tags.take_tag(now, &operation);
+        let tag = reserved_tag.unwrap_or(caller_tag & mask | self.next_tag & !mask);
         let mut open = OpenOperation::new(tag, caller_tag, operation, now + self.config.timeout);
-        open.submitter = submitter;
+        (open.submitter, open.is_delayed) = (submitter, reserved_tag.is_some());
         if self.set.gateways.is_empty()
             || (has_direct_fallback(&open.operation) && self.have_all_failed())
         {
@@ -165,7 +165,7 @@ impl GatewayRouter {
         open.route_first_attempt(now, &mut self.set);
         open.arm_timer(&mut self.timers);
         self.operations.insert(open.tag, Box::new(open));
-        self.next_tag += 1;
+        self.next_tag += TAG_STEP;
     }
 
     /// Drops the operations whose caller's tag `is_aborted` accepts. Returns the gateways that have yet to
@@ -324,7 +324,7 @@ impl GatewayRouter {
                         reply,
                         Reply::Outcome(Outcome::Overloaded) | Reply::Failed(Failure::Overloaded)
                     ) {
-                        self.shed_tags.insert_tag(now, &open.operation, tag);
+                        self.reserved_tags.reserve_retry(now, &open.operation, tag);
                     }
                     self.complete_operation(tag, reply);
                 }

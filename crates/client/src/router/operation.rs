@@ -83,6 +83,8 @@ pub struct OpenOperation {
     /// Whether the caller has the certificate, and waits only until the transfer is spendable.
     pub is_final: bool,
     pub submitter: Submitter,
+    /// Whether it was shed, or has the tag of an operation that was.
+    pub is_delayed: bool,
     pub last_reply: Option<Box<Reply>>,
     deadline: Duration,
     /// The due time of its only valid entry in the [`TimerQueue`].
@@ -119,6 +121,7 @@ impl OpenOperation {
             state: State::Detached,
             is_final: false,
             submitter: Submitter::Application,
+            is_delayed: false,
             last_reply: None,
             deadline,
             timer_time: Duration::ZERO,
@@ -320,6 +323,7 @@ impl OpenOperation {
         {
             self.assign_gateway(gateway, set);
         }
+        self.is_delayed = true;
         self.shed_time.get_or_insert(now);
         // Its time in the gateway's queue counts, because later operations can pass it only while it is away.
         self.start_backoff(send_time, set, rng);

@@ -107,6 +107,9 @@ impl GatewayRouter {
                 open.record_latency(now, &mut self.set);
             }
             open.record_result(now, gateway, &mut self.set);
+            if open.is_delayed {
+                self.reserved_tags.reserve_successor(now, &open.operation, tag);
+            }
             let reply = Reply::Outcome(Outcome::Final(certified));
             if open.operation.is_spendable_requested() {
                 self.completions.push(Completion { tag: open.caller_tag, reply });
@@ -146,6 +149,9 @@ impl GatewayRouter {
         }) {
             ReplyKind::Result => {
                 open.record_result(now, gateway, &mut self.set);
+                if open.is_delayed && matches!(reply, Reply::Preflight(_)) {
+                    self.reserved_tags.reserve_successor(now, &open.operation, tag);
+                }
                 return self.complete_operation(tag, reply);
             }
             _ if !is_awaited => return,

@@ -9,13 +9,17 @@ use std::{
 
 use foldhash::quality::FixedState;
 use quorumpay_client::Operation;
+use quorumpay_protocol::Slot;
 
 use super::clients::ClientId;
 
 /// Longer than any client's interval between two resends.
 pub const ARRIVAL_LIFETIME: Duration = Duration::from_secs(60);
-/// From the admission of a preflight to the arrival of its transfer: a gateway's timeout, and a wallet's commit.
-const PREFLIGHT_LIFETIME: Duration = Duration::from_secs(3);
+/// A payment that has waited for its account's previous transfer counts as this much younger than that one. So an account
+/// makes no more transfers than it could have made without the overload.
+const SUCCESSOR_DELAY: Duration = Duration::from_millis(50);
+/// From the admission of one step to the arrival of the next: a gateway's timeout, and a wallet's commit.
+const SUCCESSOR_LIFETIME: Duration = Duration::from_secs(3);
 /// 24 MiB, for two million operations: over a minute of a gateway's share of twice the peak.
 const BUCKET_COUNT: usize = 1 << 18;
 const BUCKET_LENGTH: usize = 8;
@@ -56,12 +60,23 @@ impl ArrivalTable {
         self.insert_entry(now, key, first_arrival_time, ARRIVAL_LIFETIME);
     }
 
-    /// Records the admission of a resent preflight or proposal, whose time the next transfer of `client` inherits.
-    pub fn insert_preflight(&mut self, now: Duration, client: ClientId, arrival_time: Duration) {
-        self.insert_entry(now, self.hasher.hash_one(client), arrival_time, PREFLIGHT_LIFETIME);
+    /// Records the admission of an `operation` with an earlier `arrival_time`, which the next step of its account inherits.
+    pub fn insert_admitted(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        operation: &Operation,
+        mut arrival_time: Duration,
+    ) {
+        if matches!(operation, Operation::Submit { .. }) {
+            arrival_time = now.min(arrival_time + SUCCESSOR_DELAY);
+        }
+        // Without a slot, it is a proposal or a preflight of recipients, which precedes any transfer of `client`.
+        let key = self.hasher.hash_one((client, operation.get_next_payment_slot()));
+        self.insert_entry(now, key, arrival_time, SUCCESSOR_LIFETIME);
     }
 
-    /// Returns when `operation`, or the preflight before it, first arrived. Each recorded time serves once.
+    /// Returns when `operation`, or the step before it, first arrived. Each recorded time serves once.
     pub fn take_arrival_time(
         &mut self,
         now: Duration,
@@ -73,9 +88,11 @@ impl ArrivalTable {
             self.buckets = Vec::new();
             return None;
         }
-        self.take_entry(now, self.compute_key(client, stream_tag, operation)).or_else(|| {
-            let is_transfer = matches!(operation, Operation::Submit { .. });
-            is_transfer.then(|| self.take_entry(now, self.hasher.hash_one(client)))?
+        let own_time = self.take_entry(now, self.compute_key(client, stream_tag, operation));
+        let mut take_inherited =
+            |slot: Option<Slot>| self.take_entry(now, self.hasher.hash_one((client, slot)));
+        own_time.or_else(|| take_inherited(Some(operation.get_payment_slot()?))).or_else(|| {
+            matches!(operation, Operation::Submit { .. }).then(|| take_inherited(None))?
         })
     }
 

@@ -327,10 +327,8 @@ impl<T: Clone + Send> GatewayMachine<T> {
             self.requeue_restricted(now, &mut queued);
         }
         let mut operations = Vec::from_iter(queued.into_iter().map(|each| {
-            if let (Class::Preflight | Class::Proposal, Some(time)) =
-                (class, each.shed_arrival_time)
-            {
-                self.arrivals.insert_preflight(now, each.item.0.client, time);
+            if let Some(time) = each.shed_arrival_time {
+                self.arrivals.insert_admitted(now, each.item.0.client, &each.item.1, time);
             }
             each.item
         }));
