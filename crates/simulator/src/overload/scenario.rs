@@ -80,6 +80,8 @@ pub struct Scenario {
     pub gateway_count: usize,
     /// Each payment client's share of the load.
     pub client_shares: Vec<f64>,
+    /// Whether each client prefers one gateway, as the wallet of one account does.
+    pub has_home_gateways: bool,
     pub round_trip: Duration,
     /// The offered payments, as a multiple of [`Self::get_capacity`].
     pub load_factor: f64,
@@ -100,6 +102,7 @@ impl Scenario {
             behaviors: behaviors.to_vec(),
             gateway_count: 3,
             client_shares: vec![0.75, 0.25],
+            has_home_gateways: false,
             round_trip: Duration::from_millis(2),
             load_factor,
             has_mixed_traffic: false,

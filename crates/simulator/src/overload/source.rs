@@ -67,8 +67,9 @@ impl Sources {
     pub fn new(scenario: &Scenario, network: &Arc<Network>, random: &mut ChaCha8Rng) -> Self {
         let mixed = MIXED_KINDS.into_iter().filter(|_| scenario.has_mixed_traffic);
         let kinds = scenario.client_shares.iter().map(|share| (Kind::Payment, *share)).chain(mixed);
-        let sources = kinds.map(|(kind, rate_ratio)| {
-            let config = ClientConfig::new(Route::Gateways);
+        let sources = kinds.enumerate().map(|(index, (kind, rate_ratio))| {
+            let home_gateway = scenario.has_home_gateways.then_some(index);
+            let config = ClientConfig { home_gateway, ..ClientConfig::new(Route::Gateways) };
             let router = GatewayRouter::new(network.clone(), &config, random.random());
             Source { router, kind, rate_ratio, due_count: 0.0 }
         });
