@@ -51,13 +51,19 @@ fn goodput_holds_at_ten_times_the_capacity() {
 fn backlog_of_a_burst_drains_in_the_order_of_arrival() {
     // The longer backlog outlasts the clients' timeout.
     let unequal_shares = Vec::from_iter((1..=200).map(|index| f64::from(index + 100) / 40_100.0));
-    let cases = [(vec![1.0], 3, 1), (vec![0.75, 0.25], 9, 3), (unequal_shares, 3, 2)];
-    cases.into_par_iter().for_each(|(client_shares, burst_s, gateway_count)| {
+    let cases = [
+        (vec![1.0], 3, 1, false),
+        (vec![0.75, 0.25], 9, 3, false),
+        (unequal_shares, 3, 2, false),
+        (vec![1.0 / 120.0; 120], 3, 2, true),
+    ];
+    cases.into_par_iter().for_each(|(client_shares, burst_s, gateway_count, has_home_gateways)| {
         let disturbance = Disturbance::Burst(burst_s * SECOND);
         let scenario = Scenario::new(&[Behavior::Down], 0.5);
         let run = run_scenario(&Scenario {
             disturbance,
             client_shares,
+            has_home_gateways,
             gateway_count,
             ..scenario.clone()
         });

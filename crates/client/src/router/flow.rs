@@ -30,6 +30,9 @@ const NEW_OPERATION_GROWTH: f64 = 1.0;
 /// The growth for any other result. As many resends are shed in a saturated flow.
 const SLOW_GROWTH: f64 = 0.125;
 
+/// A smaller window loses less than one for a resend that has queued. Such a client takes turns with many others, and
+/// would otherwise close its window before each turn, and need seconds to open it again.
+const SMALL_WINDOW: f64 = 64.0;
 /// An operation moves to a backlog whose first is younger by this fraction of its age, counted in tags.
 const MIN_LEAD_DIVISOR: u64 = 16;
 
@@ -47,7 +50,7 @@ const MIN_STALL_OPERATIONS: usize = 8;
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most that one result advances a [`ServiceClock`], so a stall takes ten results elsewhere.
 const MAX_SERVICE_STEP: Duration = Duration::from_millis(50);
-/// Results of a gateway that sheds count this many times less. Under overload a client's results come in turns, and a
+/// A stall takes this many times as long if either gateway sheds. Under overload a client's results come in turns, and a
 /// move would cost its operations their times of arrival.
 const OVERLOAD_SLOWDOWN: u32 = 10;
 /// At the maximum, a gateway that fails after each suspension delays 2% of its operations.
@@ -103,8 +106,8 @@ pub struct Flow {
     shed_budget: Budget,
     /// The operations that were assigned since the last result.
     assigned_count: usize,
-    /// The [`ServiceClock`] when `assigned_count` reached [`MIN_STALL_OPERATIONS`].
-    stall_start: Option<Duration>,
+    /// On the [`ServiceClock`]. It is set when `assigned_count` reaches [`MIN_STALL_OPERATIONS`].
+    stall_deadline: Option<Duration>,
     suspension: BackoffTimer,
     is_suspended: bool,
 }
@@ -122,7 +125,7 @@ impl Default for Flow {
             shed_time: None,
             shed_budget: SHED_BUDGET,
             assigned_count: 0,
-            stall_start: None,
+            stall_deadline: None,
             suspension: BackoffTimer::new(SUSPENSION_BACKOFF),
             is_suspended: false,
         }
@@ -164,7 +167,9 @@ impl Flow {
     pub fn record_assignment(&mut self, clock: ServiceClock) {
         self.assigned_count += 1;
         if self.assigned_count == MIN_STALL_OPERATIONS {
-            self.stall_start = Some(clock.elapsed);
+            let is_overloaded = !self.has_spare_capacity(clock.result_time);
+            let factor = if is_overloaded { OVERLOAD_SLOWDOWN } else { 1 };
+            self.stall_deadline = Some(clock.elapsed + STALL_TIMEOUT * factor);
         }
     }
 
@@ -182,14 +187,15 @@ impl Flow {
         self.resend_count -= usize::from(is_paced);
     }
 
-    /// Each shed resend takes one from the window, so results pay for all of them.
-    pub fn record_shed(&mut self, now: Duration, is_paced: bool) {
+    /// Each shed resend reduces the window, so results pay for all of them.
+    pub fn record_shed(&mut self, now: Duration, send_time: Duration, is_paced: bool) {
         if self.shed_budget.is_available(now + MAX_SHED_DEBT) {
             self.shed_budget.withdraw_cost(now, RESULTS_PER_SHED);
         }
         if is_paced && self.window >= 1.0 {
             self.shed_time = Some(now);
-            self.window -= 1.0;
+            let has_queued = now >= send_time + GATEWAY_QUEUEING_TIME;
+            self.window -= if has_queued { (self.window / SMALL_WINDOW).min(1.0) } else { 1.0 };
         }
     }
 
@@ -230,16 +236,16 @@ impl Flow {
 
     /// Returns whether enough operations lack a result for [`Self::is_stalled`] to judge the gateway.
     pub fn is_stall_detectable(&self) -> bool {
-        self.stall_start.is_some()
+        self.stall_deadline.is_some()
     }
 
     pub fn is_stalled(&self, clock: ServiceClock, round_trip: Duration) -> bool {
-        self.stall_start.is_some_and(|start| clock.elapsed >= start + STALL_TIMEOUT + round_trip)
+        self.stall_deadline.is_some_and(|time| clock.elapsed >= time + round_trip)
     }
 
     /// Discards the evidence of a stall, when a failure of the connection explains it.
     pub fn reset_stall(&mut self) {
-        (self.assigned_count, self.stall_start) = (0, None);
+        (self.assigned_count, self.stall_deadline) = (0, None);
     }
 
     /// Returns false if the flow was already suspended.

@@ -310,7 +310,7 @@ impl OpenOperation {
 
     pub fn handle_shed(&mut self, now: Duration, set: &mut GatewaySet, rng: &mut impl Rng) {
         let (flow, send_time) = (self.get_flow(set), self.get_send_time().unwrap_or(now));
-        flow.record_shed(now, self.is_paced);
+        flow.record_shed(now, send_time, self.is_paced);
         if flow.has_result_since(now.saturating_sub(SELECTIVE_SHED_INTERVAL)) {
             self.selective_shed_count +=
                 u32::from(flow.is_shed_selective(now, self.tag, send_time));

@@ -65,6 +65,8 @@ pub struct Gateway {
     /// How long each frame waits before the gateway reads it.
     pub delay_millis: u64,
     pub payment_count: usize,
+    /// The tag of each payment that it has received.
+    pub payment_tags: Vec<u64>,
     pub probe_count: usize,
     pub unsupported_count: usize,
     pub is_open: bool,
@@ -356,6 +358,7 @@ impl Model {
         let (result, is_shed) = match operation {
             Operation::Submit { transfer, .. } => {
                 gateway.payment_count += 1;
+                gateway.payment_tags.push(tag);
                 let slot = *transfer.transfer.get_slot();
                 let is_predecessor =
                     |each: &Slot| Slot { sequence: each.sequence + 1, ..*each } == slot;

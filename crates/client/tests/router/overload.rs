@@ -58,6 +58,30 @@ fn burst_drains_at_full_capacity_oldest_first() {
 }
 
 #[test]
+fn retry_and_next_transfer_of_a_shed_payment_precede_later_payments() {
+    let mut model = Model::with_config(|config| config.home_gateway = Some(0));
+    let test = TestNetwork::new(4, &[10, 10]);
+    model.is_certifying = true;
+    // Returns the payment's tag on the wire.
+    let mut run_payment = |sender, sequence, window| {
+        model.gateways.iter_mut().for_each(|gateway| gateway.window = window);
+        let transfer = test.sign_transfer(sender, sequence, &[(1, 1)]);
+        model.submit_operation(Operation::Submit { transfer, notify_spendable: false });
+        model.run_until_idle();
+        *model.gateways[0].payment_tags.last().unwrap()
+    };
+    let shed_tag = run_payment(0, 0, 0);
+    let later_tag = run_payment(1, 0, 1);
+    let account_tags = [0, 1, 2].map(|sequence| run_payment(0, sequence, 1));
+    assert_eq!(account_tags[0], shed_tag);
+    assert!(
+        account_tags.is_sorted_by(|a, b| a < b) && account_tags[2] < later_tag,
+        "{account_tags:?}"
+    );
+    assert!(run_payment(1, 1, 1) > later_tag, "a payment that was never shed reserves no tag");
+}
+
+#[test]
 fn shed_reads_divert_no_payment() {
     let mut model = Model::new();
     let transfer = TestNetwork::new(4, &[1]).sign_transfer(0, 0, &[(1, 1)]);

@@ -16,15 +16,20 @@ const WALLET_COUNT: usize = 6000;
 /// A wallet's longest backoff, and a gateway's longest time in the queue.
 const MAX_ATTEMPT_INTERVAL_MS: u64 = 2000 + 350;
 
+/// A preflight and a transfer that meet a full window each.
+const SECOND_PAYMENT_MS: u64 = 1000;
+
 #[derive(Clone, Copy)]
 struct Attempt {
     wallet: usize,
+    sequence: u64,
     is_preflight: bool,
     failure_count: u32,
 }
 
-/// One wallet arrives per millisecond for 4 s, and then one every 4 ms. The validators serve about 500 per second.
-/// Returns the time at which each wallet has arrived, and that of its certificate, in milliseconds.
+/// One wallet arrives per millisecond for 4 s, and then one every 4 ms. The validators serve under 500 per second.
+/// One in a hundred has a second payment, which waits for its first.
+/// Returns the time at which each wallet has arrived, and that of its last certificate, in milliseconds.
 fn run_wallets(
     has_preflights: bool,
     get_client: fn(u64) -> ClientId,
@@ -34,7 +39,8 @@ fn run_wallets(
     simulation.service_time_per_byte = Duration::from_micros(if has_preflights { 7 } else { 13 });
     let get_arrival_ms = |wallet: usize| (wallet + 3 * wallet.saturating_sub(4000)) as u64;
     let mut due = BTreeMap::from_iter((0..WALLET_COUNT).map(|wallet| {
-        let attempt = Attempt { wallet, is_preflight: has_preflights, failure_count: 0 };
+        let attempt =
+            Attempt { wallet, sequence: 0, is_preflight: has_preflights, failure_count: 0 };
         ((get_arrival_ms(wallet), wallet), attempt)
     }));
     let (mut open, mut times) = (BTreeMap::new(), BTreeMap::new());
@@ -51,13 +57,24 @@ fn run_wallets(
         for (tag, (_, reply)) in std::mem::take(&mut simulation.replies) {
             let attempt @ Attempt { wallet, failure_count, .. } = open[&tag];
             match reply {
+                Reply::Outcome(Outcome::Final(_))
+                    if wallet % 100 == 99 && attempt.sequence == 0 =>
+                {
+                    let next = Attempt {
+                        wallet,
+                        sequence: 1,
+                        is_preflight: has_preflights,
+                        failure_count: 0,
+                    };
+                    due.insert((now_ms, wallet), next);
+                }
                 Reply::Outcome(Outcome::Final(_)) => {
                     times.insert(wallet, (get_arrival_ms(wallet), now_ms));
                 }
                 Reply::Preflight(_) => {
                     due.insert(
                         (now_ms, wallet),
-                        Attempt { wallet, is_preflight: false, failure_count: 0 },
+                        Attempt { is_preflight: false, failure_count: 0, ..attempt },
                     );
                 }
                 Reply::Outcome(Outcome::Overloaded) | Reply::Failed(Failure::Overloaded) => {
@@ -76,12 +93,15 @@ fn run_wallets(
 
 fn build_operation(test: &TestNetwork, attempt: Attempt) -> Operation {
     if !attempt.is_preflight {
-        return build_submission(test.sign_transfer(attempt.wallet, 0, &[(1, 1)]));
+        return build_submission(test.sign_transfer(attempt.wallet, attempt.sequence, &[(1, 1)]));
     }
     let (key, nonce) =
         (TestNetwork::derive_account_key(attempt.wallet), [attempt.failure_count as u8; 16]);
-    let predicate =
-        Predicate::Unlocked { sequence: Sequence::ZERO, balance: Amount(1), is_exact: false };
+    let predicate = Predicate::Unlocked {
+        sequence: Sequence(attempt.sequence),
+        balance: Amount(1),
+        is_exact: false,
+    };
     let preflight = Preflight::for_account(nonce, (&key).into(), predicate);
     Operation::Preflight(preflight.sign(test.network.get_id(), &key))
 }
@@ -115,7 +135,7 @@ fn slowest_wallet_waits_one_attempt_longer_than_in_the_order_of_arrival() {
         println!("has_preflights {has_preflights}: {actual} ms, against {expected}");
         assert!(expected > 3000, "the backlog lasts only {expected} ms");
         assert!(
-            actual <= expected + MAX_ATTEMPT_INTERVAL_MS,
+            actual <= expected + MAX_ATTEMPT_INTERVAL_MS + SECOND_PAYMENT_MS,
             "has_preflights {has_preflights}: {actual} ms, against {expected}"
         );
     }

@@ -22,7 +22,6 @@ use quorumpay_testkit::Cluster;
 pub const HONEST_CLIENT: ClientId = ClientId(0);
 /// Funded accounts. [`Simulation::submit_payment`] skips the first 1,000.
 pub const ACCOUNT_COUNT: usize = 8000;
-const ROUND_TRIP: Duration = Duration::from_millis(2);
 /// For a request's cost and its response: 20 MB/s, or about 130,000 payments per second.
 const SERVICE_TIME_PER_BYTE: Duration = Duration::from_nanos(50);
 const START_TIME: Duration = Duration::from_secs(1_800_000_000);
@@ -33,6 +32,7 @@ pub struct Simulation<const N: usize = 4> {
     pub now: Duration,
     /// For each validator, the delay of every response but a status.
     pub queueing_delays_ms: [u64; N],
+    pub round_trip: Duration,
     pub service_time_per_byte: Duration,
     /// The duration of each verification job.
     pub verification_delay_ms: u64,
@@ -90,6 +90,7 @@ impl<const N: usize> Simulation<N> {
             machine,
             now: START_TIME,
             queueing_delays_ms: [0; N],
+            round_trip: Duration::from_millis(2),
             service_time_per_byte: SERVICE_TIME_PER_BYTE,
             verification_delay_ms: 0,
             turn_duration: Duration::ZERO,
@@ -232,7 +233,7 @@ impl<const N: usize> Simulation<N> {
             *idle_time = self.now.max(*idle_time) + self.service_time_per_byte * cost as u32;
             send_time = *idle_time + Duration::from_millis(self.queueing_delays_ms[index]);
         }
-        let key = (send_time + ROUND_TRIP, self.requests[index].len(), validator);
+        let key = (send_time + self.round_trip, self.requests[index].len(), validator);
         self.responses.insert(key, Envelope { id, body });
         self.requests[index].push((request, response_bytes));
     }

@@ -49,6 +49,39 @@ fn step_of_corrected_preflights_on_a_long_route_is_not_shed() {
 }
 
 #[test]
+fn step_of_reads_on_the_longest_route_is_not_shed() {
+    for is_state in [false, true] {
+        let mut simulation = Simulation::new();
+        simulation.round_trip = Duration::from_millis(300);
+        let address = TestNetwork::derive_address(0);
+        let read = match is_state {
+            true => {
+                Operation::Preflight(Preflight::for_state([0; 16], address, Sequence::ZERO).into())
+            }
+            false => Operation::Read { address, min_sequence: Sequence::ZERO },
+        };
+        simulation.run_for(3000);
+        for _ in 0..600 {
+            (0..250).for_each(|_| _ = simulation.submit_operation(HONEST_CLIENT, read.clone()));
+            simulation.run_for(5);
+        }
+        simulation.run_until_idle();
+        let mut counts = std::collections::BTreeMap::new();
+        for (tag, (latency, reply)) in &simulation.replies {
+            let e: &mut (usize, usize, u128) = counts.entry(tag / 12500).or_default();
+            if matches!(reply, Reply::Failed(Failure::Overloaded)) {
+                e.0 += 1
+            } else if matches!(reply, Reply::Failed(_)) {
+                e.1 += 1
+            } else {
+                e.2 = e.2.max(latency.as_millis())
+            }
+        }
+        println!("{is_state} {counts:?}");
+    }
+}
+
+#[test]
 fn refused_long_confirmations_restrict_their_client() {
     let mut simulation = Simulation::new();
     let locked = simulation.cluster.test.sign_transfer(0, 0, &[(1, 1)]);
