@@ -6,7 +6,7 @@
 //! Resubmissions are as many as the admitted payments. Every other class has a budget per second, so no
 //! class can displace another, and a [`ClassWindow`] for links and validators that carry less than that.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use quorumpay_client::{
     Operation,
@@ -25,6 +25,9 @@ const MIN_WINDOW: usize = 256 * PAYMENT_BYTES;
 /// fills the window, and validators would idle for a round trip after each. A batch at the limit is full,
 /// and does not wait for a long batching delay (journal/full-batches.md).
 const MIN_BATCHES_PER_WINDOW: usize = 4;
+/// The same while liars may be setting the rate. When they stop helping, the slow validator first serves about one
+/// obsolete batch of each gateway (journal/alternating-liars.md).
+const SLOW_BATCHES_PER_WINDOW: usize = 6;
 /// A slow validator that has been left out has no backlog, and looks prompt until it is needed again.
 const SLOW_GROWTH_DURATION: Duration = Duration::from_secs(5);
 /// Restricted clients together may waste 4,000 payments per second, and one for this many certified.
@@ -168,6 +171,14 @@ impl Class {
         }
     }
 
+    /// Returns the latencies without queueing that follow from the lowest and the latest round trip.
+    fn get_base_latencies<T: Clone>(self, driver: &Driver<T>) -> RangeInclusive<Duration> {
+        // The guess of a displayed state precedes its batch.
+        let round_count = if self == Self::State { 2 } else { 1 };
+        let (lowest, latest) = driver.get_round_trip_range().into_inner();
+        lowest * round_count..=latest * round_count
+    }
+
     fn create_window(self) -> Option<ClassWindow> {
         // Most of a query's cost is fixed, and takes no bytes of a link.
         let burst_size = if self == Self::Query { 2 * CLASS_BURST_SIZE } else { CLASS_BURST_SIZE };
@@ -270,9 +281,16 @@ impl Admission {
     }
 
     /// Records admitted operations, which `has_remainder` if others are left in their queue.
-    pub fn occupy_window(&mut self, now: Duration, class: Class, cost: usize, has_remainder: bool) {
+    pub fn occupy_window<T: Clone>(
+        &mut self,
+        now: Duration,
+        class: Class,
+        cost: usize,
+        has_remainder: bool,
+        driver: &Driver<T>,
+    ) {
         if let Some(window) = &mut self.windows[class as usize] {
-            window.add_cost(now, cost);
+            window.add_cost(now, cost, *class.get_base_latencies(driver).start());
             if has_remainder {
                 window.record_limit(now);
             }
@@ -287,10 +305,7 @@ impl Admission {
         driver: &Driver<T>,
     ) {
         let Some(window) = &mut self.windows[class as usize] else { return };
-        // The guess of a displayed state precedes its batch.
-        let round_count = if class == Class::State { 2 } else { 1 };
-        let (lowest, latest) = driver.get_round_trip_range().into_inner();
-        window.release_cost(now, release, lowest * round_count..=latest * round_count);
+        window.release_cost(now, release, class.get_base_latencies(driver));
     }
 
     /// Adds `cost` to the budget of restricted clients.
@@ -323,7 +338,12 @@ impl Admission {
 
     fn get_batch_limit(&self, now: Duration) -> usize {
         let window = (MIN_WINDOW + self.batch_window.get_size(now)).min(self.max_window);
-        window.div_ceil(MIN_BATCHES_PER_WINDOW)
+        let is_growth_slow = now < self.slow_growth_end;
+        window.div_ceil(if is_growth_slow {
+            SLOW_BATCHES_PER_WINDOW
+        } else {
+            MIN_BATCHES_PER_WINDOW
+        })
     }
 
     /// Each payment of a wallet follows a preflight or two proposals. So those have at least the window that

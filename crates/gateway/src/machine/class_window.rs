@@ -11,6 +11,8 @@ use quorumpay_client::driver::{QUEUEING_ALLOWANCE, RateWindow};
 const MAX_BASE_LATENCY: Duration = Duration::from_millis(500);
 /// Below the minimum of payments, so that they keep the largest share of a congested link.
 const MIN_BURST_SIZE: usize = 16 << 10;
+/// On a longer route the burst grows in proportion, so that a step in load starts at the same rate.
+const BURST_DURATION: Duration = Duration::from_millis(80);
 /// After this long without a release, an empty window knows nothing about the queue.
 const IDLE_DURATION: Duration = Duration::from_secs(1);
 
@@ -19,6 +21,7 @@ pub struct ClassWindow {
     /// ahead of payments, so each late operation takes its cost from it, and each prompt one returns that.
     burst_size: usize,
     max_burst_size: usize,
+    short_route_burst_size: usize,
     release_time: Duration,
     earned_window: RateWindow,
     open_cost: usize,
@@ -40,6 +43,7 @@ impl ClassWindow {
         Self {
             burst_size: max_burst_size,
             max_burst_size,
+            short_route_burst_size: max_burst_size,
             release_time: Duration::ZERO,
             earned_window: RateWindow::default(),
             open_cost: 0,
@@ -60,7 +64,11 @@ impl ClassWindow {
         self.open_cost
     }
 
-    pub fn add_cost(&mut self, now: Duration, cost: usize) {
+    /// `base_latency` follows from the lowest round trip.
+    pub fn add_cost(&mut self, now: Duration, cost: usize, base_latency: Duration) {
+        let factor =
+            base_latency.clamp(BURST_DURATION, MAX_BASE_LATENCY).div_duration_f64(BURST_DURATION);
+        self.max_burst_size = (self.short_route_burst_size as f64 * factor) as usize;
         self.burst_size = self.get_burst_size(now);
         self.open_cost += cost;
     }

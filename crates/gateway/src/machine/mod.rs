@@ -368,7 +368,8 @@ impl<T: Clone + Send> GatewayMachine<T> {
             open.queueing_us = now.saturating_sub(open.arrival_time).as_micros() as u32;
             cost += open.cost as usize;
         }
-        self.admission.occupy_window(now, class, cost, !self.queues[class as usize].is_empty());
+        let has_remainder = !self.queues[class as usize].is_empty();
+        self.admission.occupy_window(now, class, cost, has_remainder, &self.driver);
     }
 
     /// The batch that is due waits for its payments, also if it has become due since the last admission. Otherwise a retry
