@@ -301,7 +301,10 @@ impl Peers {
     }
 
     pub fn handle_status(&mut self, now: Duration, validator: ValidatorIndex, response: &Response) {
-        self.get_peer_mut(validator).status.handle_response(now, response);
+        let Peer { status, windows, .. } = self.get_peer_mut(validator);
+        status.handle_response(now, response);
+        let round_trip = status.get_min_round_trip().unwrap_or_default();
+        windows.iter_mut().for_each(|window| window.set_min_round_trip(round_trip));
     }
 
     pub fn get_active(&self, now: Duration) -> ValidatorSet {

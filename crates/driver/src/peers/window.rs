@@ -101,6 +101,8 @@ pub struct Window {
     /// with a backlog gets one request at a time, so that it has none when it is needed again.
     bypassed_until: Duration,
     backlog_latency: Duration,
+    /// Multiplies the minimum for reads, so that a step in load starts at the same rate on every long route.
+    route_factor: usize,
 }
 
 impl Window {
@@ -116,7 +118,12 @@ impl Window {
             resume_time: Duration::ZERO,
             bypassed_until: Duration::ZERO,
             backlog_latency: BACKLOG_DELAY,
+            route_factor: 1,
         }
+    }
+
+    pub fn set_min_round_trip(&mut self, round_trip: Duration) {
+        self.route_factor = (round_trip.div_duration_f64(LONG_ROUND_TRIP) as usize).max(1);
     }
 
     pub fn is_full(&self, now: Duration) -> bool {
@@ -124,7 +131,8 @@ impl Window {
         let min_window = match self.class {
             // A certificate is not work that a validator can skip, so it gets as many as it admits.
             RequestClass::Certificate => max_window,
-            RequestClass::Vote | RequestClass::Read | RequestClass::Preflight => MIN_BATCH_WINDOW,
+            RequestClass::Vote => MIN_BATCH_WINDOW,
+            RequestClass::Read | RequestClass::Preflight => MIN_BATCH_WINDOW * self.route_factor,
             RequestClass::Query => MIN_QUERY_WINDOW,
         };
         let [open_cost, secondary_cost] = self.open_costs;

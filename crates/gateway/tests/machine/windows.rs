@@ -66,18 +66,9 @@ fn step_of_reads_on_the_longest_route_is_not_shed() {
             simulation.run_for(5);
         }
         simulation.run_until_idle();
-        let mut counts = std::collections::BTreeMap::new();
-        for (tag, (latency, reply)) in &simulation.replies {
-            let e: &mut (usize, usize, u128) = counts.entry(tag / 12500).or_default();
-            if matches!(reply, Reply::Failed(Failure::Overloaded)) {
-                e.0 += 1
-            } else if matches!(reply, Reply::Failed(_)) {
-                e.1 += 1
-            } else {
-                e.2 = e.2.max(latency.as_millis())
-            }
-        }
-        println!("{is_state} {counts:?}");
+        let replies = simulation.replies.values();
+        let failure_count = replies.filter(|(_, reply)| matches!(reply, Reply::Failed(_))).count();
+        assert_eq!(failure_count, 0, "is_state {is_state}");
     }
 }
 
