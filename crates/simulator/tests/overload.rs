@@ -129,11 +129,10 @@ fn window_follows_a_tenfold_step_and_equal_scenarios_give_equal_results() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: seed")]
-fn known_issue_some_drawn_scenarios_miss_a_limit() {
+fn drawn_scenarios_with_alternating_liars_meet_the_limits() {
     let is_failing = |seed: &u64| !run_scenario(&Scenario::draw(*seed)).is_within_limits();
     let seed = [11, 21, 31, 108, 128, 136, 155, 179, 188].into_par_iter().find_any(is_failing);
-    assert!(seed.is_none(), "known issue: seed {seed:?} misses a limit");
+    assert!(seed.is_none(), "seed {seed:?} misses a limit");
 }
 
 /// Returns the lowest share of the possible payments in any 2 s from `start_s`. Unlike `goodput_ratio`, it
