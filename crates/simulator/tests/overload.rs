@@ -24,22 +24,15 @@ fn needed_validator_sets_the_rate_under_overload_with_every_byzantine_validator(
         .for_each(|behavior| _ = check_scenario(Scenario::new(&[*behavior], 2.0)));
 }
 
-/// Each response draws a random number, so any change to the requests acts as a new seed. With this Byzantine validator a
-/// seed's goodput has a standard deviation of 4 points, and only many seeds can show a regression.
+/// Each response draws a random number, so any change to the requests acts as a new seed, and only many seeds can show a
+/// regression.
 #[test]
-#[should_panic(expected = "known issue: goodput")]
-fn known_issue_byzantine_validator_that_helps_and_refuses_in_turn_cuts_the_goodput() {
-    let run_seed =
-        |seed| run_scenario(&Scenario { seed, ..Scenario::new(&[Behavior::Mixed], 2.0) });
-    let runs: Vec<_> = (0..24u64).into_par_iter().map(run_seed).collect();
-    let mean_ratio = runs.iter().map(|run| run.goodput_ratio).sum::<f64>() / runs.len() as f64;
-    let pass_count = runs.iter().filter(|run| run.is_within_limits()).count();
-    assert!(
-        runs.iter().all(|run| run.vote_amplification <= 1.2 && run.goodput_ratio >= 0.78),
-        "{runs:?}"
-    );
-    assert!(mean_ratio >= 0.88 && pass_count >= 10, "mean {mean_ratio}, {pass_count} seeds pass");
-    assert_eq!(pass_count, runs.len(), "known issue: goodput is below 90% in some seeds");
+fn goodput_holds_beside_a_byzantine_validator_that_helps_and_refuses_in_turn() {
+    (0..24u64).into_par_iter().for_each(|seed| {
+        let scenario = Scenario { seed, ..Scenario::new(&[Behavior::Mixed], 2.0) };
+        let ratio = compute_plain_goodput(&scenario, &check_scenario(scenario.clone()), 2);
+        assert!(ratio >= 0.9, "seed {seed} has the goodput {ratio}");
+    });
 }
 
 #[test]
@@ -137,19 +130,10 @@ fn drawn_scenarios_with_alternating_liars_meet_the_limits() {
 
 /// Returns the lowest share of the possible payments in any 2 s from `start_s`. Unlike `goodput_ratio`, it
 /// deducts no time for applying records.
-fn measure_plain_goodput(scenario: &Scenario, start_s: usize) -> f64 {
-    let timeline = run_scenario(scenario).timeline;
+fn compute_plain_goodput(scenario: &Scenario, run: &Measurements, start_s: usize) -> f64 {
+    let timeline = &run.timeline;
     let count = timeline[start_s..].windows(2).map(|pair| pair[0].0 + pair[1].0).min().unwrap();
     count as f64 / (2.0 * scenario.get_capacity() * scenario.load_factor.min(1.0))
-}
-
-#[test]
-#[should_panic(expected = "known issue: goodput")]
-fn known_issue_applying_records_takes_the_capacity_of_a_slow_validator() {
-    let scenario = Scenario::new(&[Behavior::Mixed], 2.0);
-    let has_goodput =
-        |seed| measure_plain_goodput(&Scenario { seed, ..scenario.clone() }, 2) >= 0.9;
-    assert!((0..24).all(has_goodput), "known issue: goodput is below 90% in some seeds");
 }
 
 #[test]
@@ -158,8 +142,13 @@ fn known_issue_goodput_is_low_just_after_a_stall() {
     let disturbance = Disturbance::Stall(3 * SECOND);
     let scenario = Scenario { disturbance, ..Scenario::new(&[Behavior::Mixed], 0.7) };
     let end_s = scenario.get_outage().unwrap().end.as_secs() as usize;
-    let has_goodput =
-        |seed| measure_plain_goodput(&Scenario { seed, ..scenario.clone() }, end_s) >= 0.9;
+    let has_goodput = |seed| {
+        compute_plain_goodput(
+            &scenario,
+            &run_scenario(&Scenario { seed, ..scenario.clone() }),
+            end_s,
+        ) >= 0.9
+    };
     assert!((0..24).all(has_goodput), "known issue: goodput is below 90% in some seeds");
 }
 
