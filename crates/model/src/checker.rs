@@ -22,10 +22,11 @@ struct ProtocolModel(Protocol);
 
 type Condition = fn(&ProtocolModel, &SymmetricState) -> bool;
 
-const INVARIANTS: [(&str, Condition); 5] = [
+const INVARIANTS: [(&str, Condition); 6] = [
     (invariant::SINGLE_TRANSFER, has_at_most_one_transfer),
     (invariant::CANCELLATION, is_cancellation_exclusive),
     (invariant::CLOSABLE_SLOT, is_slot_closable),
+    (invariant::COMPLETABLE_TRANSFER, is_transfer_completable),
     (invariant::AVAILABILITY, is_transfer_available),
     (invariant::PROGRESS, can_make_progress),
 ];
@@ -44,6 +45,9 @@ impl ProtocolModel {
         if protocol.scenario.has_expiry {
             add_property("the slot is cancelled beside a lock", is_cancelled_beside_lock);
             add_property("a revoked transfer is paid", is_revoked_transfer_paid);
+            if protocol.scenario.has_suspension {
+                add_property("a suspended transfer is paid", is_suspended_transfer_paid);
+            }
             if !protocol.scenario.has_honest_owner {
                 add_property("a validator inherits both decisions", has_both_decisions);
             }
@@ -135,6 +139,18 @@ fn is_slot_closable(model: &ProtocolModel, current: &SymmetricState) -> bool {
     !model.0.scenario.has_honest_owner
         || has_inactive_validator(&current.state)
         || model.0.can_close_slot(&current.state)
+}
+
+fn is_transfer_completable(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    !(model.0.scenario.has_honest_owner && model.0.scenario.has_suspension)
+        || has_inactive_validator(&current.state)
+        || model.0.can_complete_transfer(&current.state)
+}
+
+fn is_suspended_transfer_paid(model: &ProtocolModel, current: &SymmetricState) -> bool {
+    [Operation::Suspension, model.0.requests[0].operation]
+        .into_iter()
+        .all(|operation| model.0.is_certified(&current.state, operation))
 }
 
 fn is_transfer_available(model: &ProtocolModel, current: &SymmetricState) -> bool {

@@ -101,6 +101,22 @@ pub enum Rule {
     ConfirmationIsFinalDecision,
     /// A relay cannot confirm a transfer without the owner's decision.
     ConfirmationNeedsOwner,
+    /// An honest owner signs the revocation only after the suspension is certified.
+    RevocationFollowsSuspension,
+    /// A validator with a lock refuses a suspension.
+    LockRefusesSuspension,
+    /// A validator with a suspension refuses a transfer without a reinstatement's certificate.
+    SuspensionRefusesTransfer,
+    /// A validator with a reinstatement refuses a revocation, even with the suspension's certificate.
+    ReinstatementRefusesRevocation,
+    /// A validator with a revocation refuses a reinstatement.
+    RevocationRefusesReinstatement,
+    /// A reinstatement locks its transfer, so that the owner can confirm it.
+    ReinstatementTakesLock,
+    /// A report includes the stored suspension.
+    ReportSuspension,
+    /// A report includes the stored reinstatement.
+    ReportReinstatement,
 }
 
 /// The bounds of one check.

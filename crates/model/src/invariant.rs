@@ -7,6 +7,9 @@ pub const CANCELLATION: &str = "the slot is never both paid and cancelled";
 pub const CLOSABLE_SLOT: &str = "honest validators alone can close an honest owner's slot";
 /// Checked while no validator is recovering.
 pub const AVAILABILITY: &str = "an honest validator stores or has applied the certified transfer";
+/// Checked while no validator is recovering. It excludes a certificate that has needed a reinstatement.
+pub const COMPLETABLE_TRANSFER: &str =
+    "honest validators can certify a final transfer again without its owner";
 pub const PROGRESS: &str = "all validators can become active once the faults end";
 
 pub const CHECKPOINT_ORDER: &str = "one of two certified checkpoints includes the other";

@@ -13,6 +13,10 @@ pub enum Operation {
     Revocation,
     /// Closes the slot without a payment.
     Cancellation,
+    /// Refuses transfers as a revocation does, until a reinstatement is certified.
+    Suspension,
+    /// Locks the transfer with this request index, and refuses the revocation. It needs no decision of the owner.
+    Reinstatement(usize),
 }
 
 impl fmt::Display for Operation {
@@ -22,6 +26,8 @@ impl fmt::Display for Operation {
             Self::Confirmation(index) => write!(f, "confirmation of {}", format_index(index)),
             Self::Revocation => write!(f, "revocation"),
             Self::Cancellation => write!(f, "cancellation"),
+            Self::Suspension => write!(f, "suspension"),
+            Self::Reinstatement(index) => write!(f, "reinstatement of {}", format_index(index)),
         }
     }
 }
@@ -39,7 +45,7 @@ impl Request {
         match self.operation {
             Operation::Transfer(_) => Some(self.index),
             Operation::Confirmation(index) => Some(index),
-            Operation::Revocation | Operation::Cancellation => None,
+            _ => None,
         }
     }
 

@@ -16,6 +16,9 @@ pub struct Scenario {
     /// The owner has also signed a revocation, a cancellation, and a confirmation of each transfer.
     #[arg(long = "expiry")]
     pub has_expiry: bool,
+    /// With expiry: the owner has also signed a suspension, so anyone can request a reinstatement of the first transfer.
+    #[arg(long = "suspension")]
+    pub has_suspension: bool,
     /// With one transfer and expiry: the owner decides between the cancellation and the confirmation,
     /// and the honest validators alone must be able to close the slot.
     #[arg(long = "honest-owner")]
@@ -34,6 +37,7 @@ impl Default for Scenario {
         Self {
             amounts: vec![1, 1],
             has_expiry: false,
+            has_suspension: false,
             has_honest_owner: false,
             balance: u8::MAX,
             checks_availability: false,
@@ -42,7 +46,8 @@ impl Default for Scenario {
 }
 
 impl Scenario {
-    /// The transfers by ascending amount, their confirmations, the revocation and the cancellation.
+    /// The transfers by ascending amount, their confirmations, the revocation, the cancellation, the suspension
+    /// and the reinstatement.
     pub fn list_requests(&self) -> Vec<Request> {
         let mut amounts = self.amounts.clone();
         amounts.sort_unstable();
@@ -50,6 +55,9 @@ impl Scenario {
         if self.has_expiry {
             operations.extend((0..self.amounts.len()).map(Operation::Confirmation));
             operations.extend([Operation::Revocation, Operation::Cancellation]);
+            if self.has_suspension {
+                operations.extend([Operation::Suspension, Operation::Reinstatement(0)]);
+            }
         }
         (0..).zip(operations).map(|(index, operation)| Request { index, operation }).collect()
     }

@@ -89,12 +89,20 @@ impl Protocol {
     }
 
     pub(crate) fn is_revocation_certified(&self, state: &State) -> bool {
-        self.list_certificates(state).any(|request| request.operation == Operation::Revocation)
+        self.is_certified(state, Operation::Revocation)
+    }
+
+    pub(crate) fn is_certified(&self, state: &State, operation: Operation) -> bool {
+        self.list_certificates(state).any(|request| request.operation == operation)
     }
 
     /// Whether the certificate of `request` can be applied.
     pub(crate) fn closes_slot(&self, request: Request) -> bool {
-        request.operation != Operation::Revocation || !self.has_rule(Rule::RevocationIsNeverApplied)
+        match request.operation {
+            Operation::Revocation => !self.has_rule(Rule::RevocationIsNeverApplied),
+            Operation::Suspension | Operation::Reinstatement(_) => false,
+            _ => true,
+        }
     }
 
     /// The index of the request whose certificate a vote for `request` can join.

@@ -1,7 +1,7 @@
 //! The specification of an honest owner whose transfer expires.
 //!
-//! It has signed the transfer and the revocation. Its timeout can fire at any step, so it may decide
-//! to confirm whatever the replies to the revocation are.
+//! It has signed the transfer and the revocation, or with a suspension signs the revocation once that is certified.
+//! Its timeout can fire at any step, so it may decide to confirm whatever the replies are.
 
 use super::Protocol;
 use crate::action::Action;
@@ -11,12 +11,18 @@ use crate::state::State;
 
 impl Protocol {
     pub(super) fn list_signed_requests(&self, state: &State) -> impl Iterator<Item = Request> {
-        self.requests.iter().copied().filter(|request| {
-            !self.scenario.has_honest_owner
-                || !request.is_decision()
-                || (request.is_confirmation() && !self.has_rule(Rule::ConfirmationNeedsOwner))
-                || state.decisions.contains(request.index)
-        })
+        let has_revocation = !(self.scenario.has_honest_owner && self.scenario.has_suspension)
+            || self.is_certified(state, Operation::Suspension)
+            || !self.has_rule(Rule::RevocationFollowsSuspension);
+        let requests = self.requests.iter().copied();
+        requests
+            .filter(move |request| has_revocation || request.operation != Operation::Revocation)
+            .filter(|request| {
+                !self.scenario.has_honest_owner
+                    || !request.is_decision()
+                    || (request.is_confirmation() && !self.has_rule(Rule::ConfirmationNeedsOwner))
+                    || state.decisions.contains(request.index)
+            })
     }
 
     pub(super) fn list_decisions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -41,14 +47,28 @@ impl Protocol {
             Operation::Cancellation => {
                 is_undecided || !self.has_rule(Rule::ConfirmationIsFinalDecision)
             }
-            Operation::Transfer(_) | Operation::Revocation => false,
+            _ => false,
         }
+    }
+
+    /// Whether a relay can have all honest validators reinstate the transfer, if its own votes certify it. They then
+    /// accept the transfer again.
+    pub(crate) fn can_complete_transfer(&self, state: &State) -> bool {
+        let [transfer, .., reinstatement] = self.requests[..] else {
+            unreachable!("the scenario has a suspension")
+        };
+        let list_slots = || state.validators[..self.honest_count].iter().map(|each| each.slot);
+        !self.is_certified(state, transfer.operation)
+            || self.is_certified(state, reinstatement.operation)
+            || list_slots().any(|slot| slot.is_closed)
+            || list_slots().any(|slot| slot.locks.len() > 0)
+                && list_slots().all(|slot| self.satisfies_vote_rule(slot, reinstatement))
     }
 
     /// Whether an honest validator has applied a certificate, or new votes of all honest validators can
     /// form one. The owner never resends its transfer, and learns of no earlier vote.
     pub(crate) fn can_close_slot(&self, state: &State) -> bool {
-        let [_, confirmation, revocation, cancellation] = self.requests[..] else {
+        let [_, confirmation, revocation, cancellation, ..] = self.requests[..] else {
             unreachable!("an honest owner has one transfer")
         };
         let list_slots = || state.validators[..self.honest_count].iter().map(|each| each.slot);

@@ -15,6 +15,17 @@ impl Protocol {
         {
             self.delete_revocation(&mut slot);
         }
+        match request.operation {
+            Operation::Transfer(_)
+                if self.is_certified(state, Operation::Reinstatement(request.index)) =>
+            {
+                slot.expiry_requests = IndexSet::EMPTY
+            }
+            Operation::Revocation if self.is_certified(state, Operation::Suspension) => {
+                slot.locks = IndexSet::EMPTY
+            }
+            _ => {}
+        }
         self.satisfies_vote_rule(slot, request)
             && (request.operation != Operation::Cancellation
                 || self.is_revocation_certified(state)
@@ -38,8 +49,28 @@ impl Protocol {
                         Rule::RevocationRefusesTransfer,
                         self.stores_operation(slot, Operation::Revocation),
                     )
+                    || is_refused_by(
+                        Rule::SuspensionRefusesTransfer,
+                        self.stores_operation(slot, Operation::Suspension)
+                            || self.stores_operation(slot, Operation::Reinstatement(0)),
+                    )
             }
-            Operation::Revocation => is_refused_by(Rule::LockRefusesRevocation, has_other_lock),
+            Operation::Suspension => is_refused_by(Rule::LockRefusesSuspension, has_other_lock),
+            Operation::Reinstatement(transfer_index) => {
+                slot.locks.iter().any(|index| index != transfer_index)
+                    || self.stores_operation(slot, Operation::Cancellation)
+                    || is_refused_by(
+                        Rule::RevocationRefusesReinstatement,
+                        self.stores_operation(slot, Operation::Revocation),
+                    )
+            }
+            Operation::Revocation => {
+                is_refused_by(Rule::LockRefusesRevocation, has_other_lock)
+                    || is_refused_by(
+                        Rule::ReinstatementRefusesRevocation,
+                        self.stores_operation(slot, Operation::Reinstatement(0)),
+                    )
+            }
             Operation::Confirmation(_) => {
                 is_refused_by(Rule::OtherLockRefusesConfirmation, has_other_lock)
                     || is_refused_by(
@@ -82,7 +113,12 @@ impl Protocol {
                     self.delete_revocation(slot);
                 }
             }
-            Operation::Revocation | Operation::Cancellation => {}
+            Operation::Reinstatement(transfer_index)
+                if self.has_rule(Rule::ReinstatementTakesLock) =>
+            {
+                slot.locks.insert(transfer_index)
+            }
+            _ => {}
         }
         slot.expiry_requests.insert(request.index);
     }
@@ -104,6 +140,8 @@ impl Protocol {
             self.has_rule(match self.requests[index].operation {
                 Operation::Revocation => Rule::ReportRevocation,
                 Operation::Cancellation => Rule::ReportCancellation,
+                Operation::Suspension => Rule::ReportSuspension,
+                Operation::Reinstatement(_) => Rule::ReportReinstatement,
                 _ => Rule::ReportConfirmations,
             })
         };

@@ -1,7 +1,9 @@
 //! With all rules, no slot is both paid and cancelled, and an honest owner's slot can be closed.
 //! Without any one rule, a search within the same bounds finds a violation.
 
-use quorumpay_model::invariant::{CANCELLATION, CLOSABLE_SLOT, SINGLE_TRANSFER};
+use quorumpay_model::invariant::{
+    CANCELLATION, CLOSABLE_SLOT, COMPLETABLE_TRANSFER, SINGLE_TRANSFER,
+};
 use quorumpay_model::{Config, ConfigError, Protocol, Rule, Scenario};
 
 use crate::{ONE_LOSS, TWO_LOSSES, assert_safe, assert_violation, build_scenario};
@@ -78,6 +80,37 @@ test_removed_rules!(build_honest_owner(), CLOSABLE_SLOT, {
     relay_must_not_confirm_a_revoked_transfer: ConfirmationNeedsOwner,
     owner_must_not_confirm_after_cancelling: CancellationIsFinalDecision,
     owner_must_not_cancel_after_confirming: ConfirmationIsFinalDecision,
+});
+
+fn add_suspension(scenario: Scenario) -> Scenario {
+    Scenario { has_suspension: true, ..scenario }
+}
+
+#[test]
+fn suspended_slot_is_never_paid_and_cancelled() {
+    assert_safe(ONE_LOSS, add_suspension(build_dishonest_owner(&[1])));
+}
+
+#[test]
+fn suspended_slot_can_be_closed_and_its_final_transfer_needs_no_owner() {
+    assert_safe(ONE_LOSS, add_suspension(build_honest_owner()));
+}
+
+test_removed_rules!(add_suspension(build_dishonest_owner(&[1])), CANCELLATION, {
+    lock_must_refuse_a_suspension: LockRefusesSuspension,
+    suspension_must_refuse_a_transfer: SuspensionRefusesTransfer,
+    reinstatement_must_refuse_a_revocation: ReinstatementRefusesRevocation,
+    revocation_must_refuse_a_reinstatement: RevocationRefusesReinstatement,
+    report_must_include_the_suspension: ReportSuspension,
+    report_must_include_the_reinstatement: ReportReinstatement,
+});
+
+test_removed_rules!(add_suspension(build_honest_owner()), COMPLETABLE_TRANSFER, {
+    revocation_must_follow_a_certified_suspension: RevocationFollowsSuspension,
+});
+
+test_removed_rules!(add_suspension(build_honest_owner()), CLOSABLE_SLOT, {
+    reinstatement_must_lock_its_transfer: ReinstatementTakesLock,
 });
 
 #[test]
