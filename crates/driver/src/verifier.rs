@@ -8,7 +8,7 @@ use quorumpay_crypto::sha256;
 use quorumpay_protocol::{
     Certificate, EquivocationProof, Hash, HashedRecord, Network, Record, Signed, SignedTransfer,
     Slot, Statement,
-    expiry::{ExpiryRequest, Revocation},
+    expiry::Revocation,
     get_certified_indexes,
     message::{ReadReply, ReadRequest},
     verify_votes,
@@ -108,8 +108,7 @@ impl Verifier {
             }
             (Operation::SubmitExpiry(request), Reply::Expiry(outcome)) => match outcome {
                 ExpiryOutcome::Revoked(proof) => {
-                    matches!(**request, ExpiryRequest::Revocation(_))
-                        && Revocation::verify_proof(network, request.get_slot(), proof).is_ok()
+                    !request.closes_slot() && request.is_certified_by(network, proof)
                 }
                 ExpiryOutcome::Closed(certified) => {
                     certified.get_transfer().get_slot() == request.get_slot()

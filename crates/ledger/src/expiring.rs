@@ -1,4 +1,4 @@
-//! Runs the vote rule over a batch of revocations, cancellations or confirmations, and stores them.
+//! Runs the vote rule over a batch of expiry requests, and stores them.
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,9 +15,9 @@ pub struct VerifiedExpiries {
     pub batch: Arc<ExpiryBatch>,
     /// The leaf of each request.
     pub ids: Vec<TransferId>,
-    /// The confirmations with a recipient that is no valid key.
+    /// The transfers with a recipient that is no valid key.
     pub small_order_indexes: IndexSet,
-    /// The confirmations that f + 1 validators have accepted.
+    /// The transfers that f + 1 validators have accepted.
     pub endorsed_indexes: IndexSet,
 }
 
@@ -70,7 +70,7 @@ impl Ledger {
         )
     }
 
-    /// Runs the rule and the admission of transfers over the confirmations without a refusal, and adds theirs.
+    /// Runs the rule and the admission of transfers over the requests with a transfer and without a refusal, and adds theirs.
     fn lock_confirmed_transfers(
         &mut self,
         verified: &VerifiedExpiries,
@@ -79,9 +79,9 @@ impl Ledger {
     ) {
         let (mut indexes, mut transfers) = (Vec::new(), Vec::new());
         for (index, request) in verified.batch.get_requests().iter().enumerate() {
-            if let (ExpiryRequest::Confirmation(request), None) = (request, refusals[index]) {
+            if let (Some(signed), None) = (request.get_transfer(), refusals[index]) {
                 indexes.push(index);
-                transfers.push(request.transfer.clone());
+                transfers.push(signed.clone());
             }
         }
         if indexes.is_empty() {
@@ -90,8 +90,15 @@ impl Ledger {
         let select_offsets = |set: &IndexSet| -> IndexSet {
             (0..indexes.len()).filter(|offset| set.contains(indexes[*offset])).collect()
         };
-        let ids = indexes.iter().map(|index| verified.ids[*index]).collect();
-        let hashed = Arc::new(HashedBatch { batch: Arc::new(Batch { transfers }), ids });
+        let batch = Arc::new(Batch { transfers });
+        let hashed = match verified.batch.get_requests()[0].closes_slot() {
+            true => Arc::new(HashedBatch {
+                batch,
+                ids: indexes.iter().map(|index| verified.ids[*index]).collect(),
+            }),
+            // The leaf of a reinstatement is not its transfer's id.
+            false => HashedBatch::new(batch, self.network.get_id()),
+        };
         let mut precheck = self.precheck_batch(&hashed.batch);
         precheck.small_order_indexes = select_offsets(&verified.small_order_indexes);
         precheck.endorsed_indexes = select_offsets(&verified.endorsed_indexes);
@@ -107,6 +114,15 @@ fn to_stored_form(request: &ExpiryRequest, transfer_id: TransferId) -> SlotExpir
     let mut stored = SlotExpiry::default();
     match request {
         ExpiryRequest::Revocation(request) => stored.revocation = Some(request.signature),
+        ExpiryRequest::ProvenRevocation(request) => stored.revocation = Some(request.signature),
+        ExpiryRequest::Suspension(request) => {
+            (stored.revocation, stored.is_suspension) = (Some(request.signature), true);
+        }
+        ExpiryRequest::Reinstatement(request) => {
+            stored.revocation = Some(request.suspension_signature);
+            (stored.is_suspension, stored.is_reinstated) = (true, true);
+        }
+        ExpiryRequest::ReinstatedTransfer(_) => {}
         ExpiryRequest::Cancellation(request) => {
             stored.cancellation = Some(request.signature);
             stored.revocation_proof = Some(request.revocation_proof.clone());

@@ -60,6 +60,8 @@ pub enum Domain {
     KeyAttestation = 51,
     StateReport = 52,
     StateReportNode = 53,
+    Suspension = 54,
+    Reinstatement = 55,
 }
 
 impl Domain {

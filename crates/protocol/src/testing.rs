@@ -6,16 +6,19 @@ use quorumpay_crypto::{SigningKey, sha256};
 
 pub use crate::work::limit_work;
 use crate::{
-    Address, AddressPrefix, Amount, Approval, Approvals, BatchId, BatchTree, Certificate, Hash,
-    IndexSet, KeyChange, KeyProposal, Memo, Network, NetworkFile, OpeningFee, Output, PaymentBody,
-    Record, Sequence, Signed, SignedTransfer, Slot, SlotOperation, Transfer, ValidatorEntry,
-    ValidatorIndex, Vote, VoteBody, VoteList,
+    Address, AddressPrefix, Amount, Approval, Approvals, BatchId, BatchTree, Certificate,
+    FinalityProof, Hash, IndexSet, KeyChange, KeyProposal, Memo, Network, NetworkFile, OpeningFee,
+    Output, PaymentBody, Record, Sequence, Signed, SignedTransfer, Slot, SlotOperation, Transfer,
+    ValidatorEntry, ValidatorIndex, Vote, VoteBody, VoteList,
     checkpoint::{
         CHUNK_ROWS, Checkpoint, CheckpointCertificate, CheckpointVersion, ChunkTree, EncodedRows,
         Row,
     },
     compute_transfer_ids,
-    expiry::{Cancellation, Certified, Confirmation, ExpiryBatch, ExpiryRequest, Revocation},
+    expiry::{
+        Cancellation, Certified, Confirmation, ExpiryBatch, ExpiryRequest, ProvenRevocation,
+        ReinstatedTransfer, Reinstatement, Revocation, Suspension,
+    },
     genesis::write_genesis,
     limits::MAX_VALIDATORS,
     preflight::{AnswerList, PreflightAnswer},
@@ -212,6 +215,50 @@ impl TestNetwork {
         let votes = (0..committee.get_quorum())
             .map(|validator| self.sign_vote(validator, &tree.get_batch_id(), VoteBody::default()));
         batch.build_certified(&tree, votes.collect(), committee).expect("a quorum accepts")
+    }
+
+    pub fn sign_suspension(&self, sender: usize, sequence: u64) -> ExpiryRequest {
+        let slot = Slot { sender: Self::derive_address(sender), sequence: Sequence(sequence) };
+        let key = Self::derive_account_key(sender);
+        ExpiryRequest::Suspension(Suspension::sign(self.network.get_id(), slot, &key))
+    }
+
+    pub fn sign_proven_revocation(&self, sender: usize, sequence: u64) -> ExpiryRequest {
+        let suspension = self.sign_suspension(sender, sequence);
+        let key = Self::derive_account_key(sender);
+        let Revocation { slot, signature } =
+            Revocation::sign(self.network.get_id(), *suspension.get_slot(), &key);
+        let suspension_proof = self.prove_request(suspension);
+        ExpiryRequest::ProvenRevocation(ProvenRevocation { slot, signature, suspension_proof })
+    }
+
+    pub fn build_reinstatement(&self, sender: usize, signed: &SignedTransfer) -> ExpiryRequest {
+        let (slot, key) = (*signed.transfer.get_slot(), Self::derive_account_key(sender));
+        let suspension_signature = Suspension::sign(self.network.get_id(), slot, &key).signature;
+        ExpiryRequest::Reinstatement(Reinstatement {
+            transfer: signed.clone(),
+            suspension_signature,
+        })
+    }
+
+    pub fn build_reinstated_transfer(
+        &self,
+        sender: usize,
+        signed: &SignedTransfer,
+    ) -> ExpiryRequest {
+        let reinstatement_proof = self.prove_request(self.build_reinstatement(sender, signed));
+        ExpiryRequest::ReinstatedTransfer(ReinstatedTransfer {
+            transfer: signed.clone(),
+            reinstatement_proof,
+        })
+    }
+
+    /// Certifies a request that closes no slot, in a batch of its own.
+    pub fn prove_request(&self, request: ExpiryRequest) -> FinalityProof {
+        match self.certify_expiries(&request.into()) {
+            Certified::Revocations(mut proofs) => proofs.remove(0).1,
+            Certified::Record(_) => panic!("the request closes its slot"),
+        }
     }
 
     /// Certifies a cancellation or a confirmation in a batch of its own.

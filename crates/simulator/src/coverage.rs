@@ -55,6 +55,8 @@ pub enum Counter {
     CertifiedConfirmations,
     /// Open slots with a revocation, a cancellation or a confirmation at the end of a recovery.
     RecoveredExpiries,
+    /// Honest votes for a transfer that a relay has reinstated.
+    ReinstatedVotes,
     CertifiedCheckpoints,
     /// Signatures for a cut that lacks transfers which the signer has applied.
     CheckpointsBehindLedger,

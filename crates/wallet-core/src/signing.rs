@@ -6,7 +6,7 @@ use quorumpay_crypto::{SignedDigest, verify_signature};
 use quorumpay_protocol::{
     Address, Hash, NetworkId, Signature, SignedTransfer, SigningKey, Transfer,
     access::{AccountQuery, QueryScope},
-    expiry::{Cancellation, Confirmation, ExpiryRequest, Revocation},
+    expiry::{Cancellation, Confirmation, ExpiryRequest, ProvenRevocation, Revocation, Suspension},
     preflight::{Preflight, SignedPreflight},
     proposal::{Proposal, SignedProposal},
 };
@@ -90,9 +90,21 @@ pub async fn sign_expiry_step<F: Future<Output = Result<Signature, String>>>(
         let signature = sign_digest(digest);
         async move { check_signature(&slot.sender, digest, signature.await) }
     };
-    let ExpiryStep::Decide(decision) = step else {
-        let signature = sign(Revocation::compute_id(network_id, &slot).0).await?;
-        return Ok(ExpiryRequest::Revocation(Revocation { slot, signature }));
+    let decision = match step {
+        ExpiryStep::Revoke(_) => {
+            let signature = sign(Suspension::compute_id(network_id, &slot).0).await?;
+            return Ok(ExpiryRequest::Suspension(Suspension { slot, signature }));
+        }
+        ExpiryStep::CompleteRevocation(_, proof) => {
+            let signature = sign(Revocation::compute_id(network_id, &slot).0).await?;
+            let suspension_proof = (**proof).clone();
+            return Ok(ExpiryRequest::ProvenRevocation(ProvenRevocation {
+                slot,
+                signature,
+                suspension_proof,
+            }));
+        }
+        ExpiryStep::Decide(decision) => decision,
     };
     let id = decision.compute_id(network_id);
     let signature = sign(id.0).await?;

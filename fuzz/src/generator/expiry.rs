@@ -1,10 +1,11 @@
 //! Revocations, cancellations and confirmations, and the replies that show them.
 
 use quorumpay_protocol::{
-    Address, BatchTree, FinalityProof, Record, SigningKey, Slot,
+    Address, BatchTree, FinalityProof, Record, SigningKey, Slot, TransferId,
     expiry::{
-        Cancellation, Certified, Confirmation, ConfirmedId, ExpiryBatch, ExpiryRequest, Revocation,
-        SlotDetails, SlotExpiry,
+        Cancellation, Certified, Confirmation, ConfirmedId, ExpiryBatch, ExpiryRequest,
+        ProvenRevocation, ReinstatedTransfer, Reinstatement, Revocation, SlotDetails, SlotExpiry,
+        Suspension,
     },
 };
 
@@ -23,19 +24,43 @@ impl Generator<'_> {
         match kind {
             0 => ExpiryRequest::Revocation(Revocation::sign(network_id, slot, key)),
             1 => {
-                let tree = BatchTree::build(&[Revocation::compute_id(network_id, &slot)]);
-                let proof = FinalityProof::new(&tree, 0, self.generate_votes(&tree));
+                let proof = self.generate_leaf_proof(Revocation::compute_id(network_id, &slot));
                 ExpiryRequest::Cancellation(Cancellation::sign(network_id, slot, proof, key))
             }
-            _ => {
+            2 => {
                 let transfer = self.generate_transfer_for(slot);
                 ExpiryRequest::Confirmation(Confirmation::sign(network_id, transfer, key))
+            }
+            3 => ExpiryRequest::Suspension(Suspension::sign(network_id, slot, key)),
+            4 => ExpiryRequest::ProvenRevocation(ProvenRevocation {
+                slot,
+                signature: Revocation::sign(network_id, slot, key).signature,
+                suspension_proof: self
+                    .generate_leaf_proof(Suspension::compute_id(network_id, &slot)),
+            }),
+            5 => ExpiryRequest::Reinstatement(Reinstatement {
+                transfer: self.generate_transfer_for(slot),
+                suspension_signature: Suspension::sign(network_id, slot, key).signature,
+            }),
+            _ => {
+                let transfer = self.generate_transfer_for(slot);
+                let id = Reinstatement::compute_id(&transfer.transfer.compute_id(network_id));
+                let reinstatement_proof = self.generate_leaf_proof(id);
+                ExpiryRequest::ReinstatedTransfer(ReinstatedTransfer {
+                    transfer,
+                    reinstatement_proof,
+                })
             }
         }
     }
 
+    fn generate_leaf_proof(&mut self, id: TransferId) -> FinalityProof {
+        let tree = BatchTree::build(&[id]);
+        FinalityProof::new(&tree, 0, self.generate_votes(&tree))
+    }
+
     pub(super) fn generate_expiry_batch(&mut self) -> ExpiryBatch {
-        let kind = self.choose_index(3);
+        let kind = self.choose_index(7);
         let requests = (0..=self.choose_index(4)).map(|_| {
             let slot = self.generate_slot();
             self.generate_expiry_request(kind, slot)
@@ -57,11 +82,23 @@ impl Generator<'_> {
 
     pub(super) fn generate_slot_expiry(&mut self, slot: Slot) -> SlotExpiry {
         let mut expiry = SlotExpiry::default();
-        for kind in self.generate_list(|this| this.choose_index(3)) {
+        for kind in self.generate_list(|this| this.choose_index(7)) {
             let request = self.generate_expiry_request(kind, slot);
             let transfer_id = request.compute_id(TEST.network.get_id());
             match request {
-                ExpiryRequest::Revocation(request) => expiry.revocation = Some(request.signature),
+                ExpiryRequest::Revocation(Revocation { signature, .. })
+                | ExpiryRequest::ProvenRevocation(ProvenRevocation { signature, .. }) => {
+                    (expiry.revocation, expiry.is_suspension) = (Some(signature), false)
+                }
+                ExpiryRequest::Suspension(Suspension { signature, .. })
+                | ExpiryRequest::Reinstatement(Reinstatement {
+                    suspension_signature: signature,
+                    ..
+                }) => {
+                    (expiry.revocation, expiry.is_suspension) = (Some(signature), true);
+                    expiry.is_reinstated |= kind == 5;
+                }
+                ExpiryRequest::ReinstatedTransfer(_) => {}
                 ExpiryRequest::Cancellation(request) => {
                     expiry.cancellation = Some(request.signature);
                     expiry.revocation_proof = self.generate_option(|_| request.revocation_proof);

@@ -41,7 +41,7 @@ const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// An honest owner's request meets a conflict when its payment wins a race. Only a longer one is then unproductive.
 const MAX_FREE_OUTPUTS: usize = 32;
 
-/// The leaf of a request. No two kinds share one, because a confirmation's is the id of a payment.
+/// The leaf of a request. Two kinds share one only if their certificates have the same use.
 type LeafId = TransferId;
 
 struct Submitter<T> {
@@ -426,17 +426,13 @@ fn encode_batch(id: u64, batch: &Arc<ExpiryBatch>) -> EncodedRequest {
 }
 
 fn count_outputs(request: &ExpiryRequest) -> usize {
-    match request {
-        ExpiryRequest::Revocation(_) | ExpiryRequest::Cancellation(_) => 1,
-        ExpiryRequest::Confirmation(request) => request.transfer.transfer.count_outputs(),
-    }
+    request.get_transfer().map_or(1, |signed| signed.transfer.count_outputs())
 }
 
-/// Returns the query for the slot's certificate. A revocation's signature opens no slot.
+/// Returns the query for the slot's certificate. The signature of a suspension or a revocation opens no slot.
 fn build_decision_query(request: &ExpiryRequest) -> Option<SlotQuery> {
     match request {
-        ExpiryRequest::Revocation(_) => None,
         ExpiryRequest::Cancellation(request) => Some(SlotQuery::from(request)),
-        ExpiryRequest::Confirmation(request) => Some(SlotQuery::from(&request.transfer)),
+        request => request.get_transfer().map(SlotQuery::from),
     }
 }

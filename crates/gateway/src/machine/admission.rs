@@ -52,7 +52,7 @@ const CERTIFICATE_BYTES_PER_S: usize = 1000 * MIN_CERTIFICATE_COST;
 const MIN_EXPIRY_COST: usize = 512;
 /// 2,000 revocations and their cancellations per second, whose proofs have 27 votes. Each pair also needs
 /// two proposals.
-const EXPIRY_BYTES_PER_S: usize = 2000 * (MIN_EXPIRY_COST + 2560);
+const EXPIRY_BYTES_PER_S: usize = 2000 * (MIN_EXPIRY_COST + 2 * 2560);
 /// The initial window of the other classes: 1,600 preflights, or 80 ms of a link with 25 Mbit/s.
 const CLASS_BURST_SIZE: usize = 256 << 10;
 /// A certificate or an expiry request enlarges its window by at most this much. Anyone can repeat a long one, so

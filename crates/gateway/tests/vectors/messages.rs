@@ -204,6 +204,7 @@ fn build_details(certificate: &Certificate) -> SlotDetails {
         cancellation: Some([8; 64]),
         confirmation: Some(ConfirmedId { transfer_id: TransferId([5; 32]), signature: [9; 64] }),
         revocation_proof: Some(certificate.proof.clone()),
+        ..SlotExpiry::default()
     };
     SlotDetails { status: SlotStatus::Open { lock: None, proof: None }, expiry }
 }

@@ -1,10 +1,13 @@
-//! The vote rule for revocations, cancellations and confirmations. It is evaluated for a stored request too,
+//! The vote rule for the requests of an expiry. It is evaluated for a stored request too,
 //! because a recovery may have added one that excludes it.
 //!
 //! | request | a validator refuses it if it stores |
 //! | --- | --- |
-//! | transfer | a revocation, besides what [`super::decide_vote`] refuses |
-//! | revocation | a lock or an abstention |
+//! | transfer | a suspension or a revocation, besides what [`super::decide_vote`] refuses |
+//! | suspension, or revocation without a proof | a lock or an abstention |
+//! | proven revocation | a reinstatement with its lock |
+//! | reinstatement | a revocation or a cancellation, besides what [`super::decide_vote`] refuses |
+//! | reinstated transfer | what [`super::decide_vote`] refuses |
 //! | cancellation | a confirmation |
 //! | confirmation | a cancellation, besides what [`super::decide_vote`] refuses |
 
@@ -23,7 +26,11 @@ pub fn find_expiry_refusal(
     stored: &SlotExpiry,
 ) -> Option<RefusalReason> {
     let is_excluded = match request {
-        ExpiryRequest::Revocation(_) => is_locked,
+        ExpiryRequest::Suspension(_) | ExpiryRequest::Revocation(_) => is_locked,
+        // A faulty reporter can state a reinstatement without a transfer that the owner could confirm.
+        ExpiryRequest::ProvenRevocation(_) => is_locked && stored.is_reinstated,
+        ExpiryRequest::Reinstatement(_) => stored.is_revoked() || stored.cancellation.is_some(),
+        ExpiryRequest::ReinstatedTransfer(_) => false,
         ExpiryRequest::Cancellation(_) => stored.confirmation.is_some(),
         ExpiryRequest::Confirmation(_) => stored.cancellation.is_some(),
     };

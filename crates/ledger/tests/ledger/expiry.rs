@@ -156,3 +156,37 @@ fn deferred_cancellations_count_toward_the_bound_of_the_deferred_set() {
     }
     assert!((30_000..33_000).contains(&ledger.get_counts().deferred_transfers));
 }
+
+#[test]
+fn log_and_snapshot_keep_the_strongest_of_a_suspension_a_revocation_and_a_reinstatement() {
+    let network = TestNetwork::new(4, &[10; 4]);
+    let mut ledger = create_ledger(&network);
+    (0..4).for_each(|sender| store_request(&mut ledger, network.sign_suspension(sender, 0)));
+    store_request(&mut ledger, network.sign_proven_revocation(1, 0));
+    store_request(&mut ledger, network.sign_suspension(1, 0));
+    for sender in [2, 3] {
+        let signed = network.sign_transfer(sender, 0, &[(0, 1)]);
+        store_request(&mut ledger, network.build_reinstatement(sender, &signed));
+    }
+    let revocation = network.sign_revocation(3, 0);
+    let ExpiryRequest::Revocation(revocation) = revocation else { panic!() };
+    let reported = SlotExpiry { revocation: Some(revocation.signature), ..SlotExpiry::default() };
+    ledger.adopt_expiries([(revocation.slot, reported)]);
+
+    let log = [ledger.take_changes().log];
+    ledger.start_snapshot();
+    let chunks = Vec::from_iter(std::iter::from_fn(|| ledger.continue_snapshot(0)));
+    for ledger in
+        [rebuild_ledger(&network, &chunks, &[]), rebuild_ledger(&network, &[], &log), ledger]
+    {
+        let expiries = read_expiries(&ledger, 4);
+        let flags =
+            Vec::from_iter(expiries.iter().map(|each| (each.is_revoked(), each.is_reinstated)));
+        assert_eq!(flags, [(false, false), (true, false), (false, true), (true, true)]);
+        for (account, expiry) in expiries.iter().enumerate() {
+            let slot =
+                Slot { sender: TestNetwork::derive_address(account), sequence: Sequence::ZERO };
+            assert!(expiry.revocation.is_some() && expiry.verify(&network.network, &slot));
+        }
+    }
+}

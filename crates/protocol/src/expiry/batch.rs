@@ -4,7 +4,7 @@ use std::{collections::HashMap, io, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Cancellation, ExpiryRequest};
+use super::{Cancellation, ExpiryRequest, ProvenRevocation, ReinstatedTransfer};
 use crate::{
     BatchTree, Committee, FinalityProof, Hash, NetworkId, Record, Transfer, TransferId, VoteList,
     batch::check_output_total,
@@ -20,23 +20,23 @@ pub const MAX_EXPIRY_BATCH_REQUESTS: usize = 512;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExpiryBatch {
     requests: Vec<ExpiryRequest>,
-    /// Votes on the same batch. A confirmation that f + 1 of them accept is admitted whatever its recipients.
+    /// Votes on the same batch. A transfer that f + 1 of them accept is admitted whatever its recipients.
     pub endorsements: VoteList,
 }
 
 /// What the votes on an [`ExpiryBatch`] certify.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Certified {
-    /// The index of each certified revocation, and its [`Cancellation::revocation_proof`].
+    /// The index and the proof of each certified suspension, revocation or reinstatement.
     Revocations(Vec<(usize, FinalityProof)>),
-    /// The certified cancellations, or the transfers of the certified confirmations.
+    /// The certified cancellations, or the transfers of the other certified requests.
     Record(Record),
 }
 
 impl ExpiryBatch {
     /// Divides `requests` into batches within the limits. Those of one kind keep their order.
     pub fn split(requests: impl IntoIterator<Item = ExpiryRequest>) -> Vec<Self> {
-        let (mut batches, mut open) = (Vec::new(), <[BatchBuilder; 3]>::default());
+        let (mut batches, mut open) = (Vec::new(), <[BatchBuilder; 7]>::default());
         for request in requests {
             let builder = &mut open[usize::from(get_kind_number(&request))];
             if !builder.has_room(&request) {
@@ -52,13 +52,10 @@ impl ExpiryBatch {
         &self.requests
     }
 
-    /// Iterates over the votes of the revocations' proofs, and the endorsements.
+    /// Iterates over the votes of the requests' proofs, and the endorsements.
     pub fn iter_vote_lists(&self) -> impl Iterator<Item = &VoteList> {
-        let proofs = self.requests.iter().filter_map(|request| match request {
-            ExpiryRequest::Cancellation(request) => Some(&request.revocation_proof.votes),
-            ExpiryRequest::Revocation(_) | ExpiryRequest::Confirmation(_) => None,
-        });
-        proofs.chain([&self.endorsements])
+        let proofs = self.requests.iter().filter_map(ExpiryRequest::get_proof);
+        proofs.map(|proof| &proof.votes).chain([&self.endorsements])
     }
 
     pub fn compute_ids(&self, network_id: &NetworkId) -> Vec<TransferId> {
@@ -68,8 +65,8 @@ impl ExpiryBatch {
     pub fn build_tree(&self, network_id: &NetworkId) -> BatchTree {
         let ids = self.compute_ids(network_id);
         match self.requests[0] {
-            ExpiryRequest::Revocation(_) | ExpiryRequest::Cancellation(_) => BatchTree::build(&ids),
             ExpiryRequest::Confirmation(_) => BatchTree::build_confirmations(&ids),
+            _ => BatchTree::build(&ids),
         }
     }
 
@@ -87,9 +84,11 @@ impl ExpiryBatch {
             return None;
         }
         let transfers = indexes.iter().map(|index| match &self.requests[index] {
-            ExpiryRequest::Revocation(_) => None,
             ExpiryRequest::Cancellation(request) => Some(Transfer::new_cancellation(request.slot)),
-            ExpiryRequest::Confirmation(request) => Some(request.transfer.transfer.clone()),
+            request if request.closes_slot() => {
+                request.get_transfer().map(|signed| signed.transfer.clone())
+            }
+            _ => None,
         });
         let Some(transfers) = transfers.collect() else {
             let build_proof = |index| (index, FinalityProof::new(tree, index, votes.clone()));
@@ -111,14 +110,15 @@ fn get_kind_number(request: &ExpiryRequest) -> u8 {
         ExpiryRequest::Revocation(_) => 0,
         ExpiryRequest::Cancellation(_) => 1,
         ExpiryRequest::Confirmation(_) => 2,
+        ExpiryRequest::Suspension(_) => 3,
+        ExpiryRequest::ProvenRevocation(_) => 4,
+        ExpiryRequest::Reinstatement(_) => 5,
+        ExpiryRequest::ReinstatedTransfer(_) => 6,
     }
 }
 
 fn count_outputs(request: &ExpiryRequest) -> usize {
-    match request {
-        ExpiryRequest::Revocation(_) | ExpiryRequest::Cancellation(_) => 0,
-        ExpiryRequest::Confirmation(request) => request.transfer.transfer.count_outputs(),
-    }
+    request.get_transfer().map_or(0, |signed| signed.transfer.count_outputs())
 }
 
 #[derive(Default)]
@@ -148,7 +148,7 @@ impl BatchBuilder {
     }
 }
 
-/// A cancellation names its votes by their number among the batch's distinct vote lists. The first
+/// A proof names its votes by their number among the batch's distinct vote lists. The first
 /// with that number has the list.
 impl BorshSerialize for ExpiryBatch {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -158,14 +158,21 @@ impl BorshSerialize for ExpiryBatch {
             match request {
                 ExpiryRequest::Revocation(request) => request.serialize(writer)?,
                 ExpiryRequest::Confirmation(request) => request.serialize(writer)?,
-                ExpiryRequest::Cancellation(Cancellation { slot, signature, revocation_proof }) => {
-                    let FinalityProof { leaf_count, index, path, votes, .. } = revocation_proof;
-                    let list_count = list_numbers.len() as u16;
-                    let number = *list_numbers.entry(votes.get_digest()).or_insert(list_count);
-                    (slot, signature, leaf_count, index, path, number).serialize(writer)?;
-                    if number == list_count {
-                        votes.serialize(writer)?;
-                    }
+                ExpiryRequest::Suspension(request) => request.serialize(writer)?,
+                ExpiryRequest::Reinstatement(request) => request.serialize(writer)?,
+                ExpiryRequest::Cancellation(Cancellation { slot, signature, .. })
+                | ExpiryRequest::ProvenRevocation(ProvenRevocation { slot, signature, .. }) => {
+                    (slot, signature).serialize(writer)?
+                }
+                ExpiryRequest::ReinstatedTransfer(request) => request.transfer.serialize(writer)?,
+            }
+            if let Some(FinalityProof { leaf_count, index, path, votes, .. }) = request.get_proof()
+            {
+                let list_count = list_numbers.len() as u16;
+                let number = *list_numbers.entry(votes.get_digest()).or_insert(list_count);
+                (leaf_count, index, path, number).serialize(writer)?;
+                if number == list_count {
+                    votes.serialize(writer)?;
                 }
             }
         }
@@ -184,8 +191,23 @@ impl BorshDeserialize for ExpiryBatch {
         for _ in 0..request_count {
             let request = match kind_number {
                 0 => ExpiryRequest::Revocation(BorshDeserialize::deserialize_reader(reader)?),
-                1 => ExpiryRequest::Cancellation(read_cancellation(reader, &mut vote_lists)?),
+                1 => ExpiryRequest::Cancellation(Cancellation {
+                    slot: BorshDeserialize::deserialize_reader(reader)?,
+                    signature: BorshDeserialize::deserialize_reader(reader)?,
+                    revocation_proof: read_proof(reader, &mut vote_lists)?,
+                }),
                 2 => ExpiryRequest::Confirmation(BorshDeserialize::deserialize_reader(reader)?),
+                3 => ExpiryRequest::Suspension(BorshDeserialize::deserialize_reader(reader)?),
+                4 => ExpiryRequest::ProvenRevocation(ProvenRevocation {
+                    slot: BorshDeserialize::deserialize_reader(reader)?,
+                    signature: BorshDeserialize::deserialize_reader(reader)?,
+                    suspension_proof: read_proof(reader, &mut vote_lists)?,
+                }),
+                5 => ExpiryRequest::Reinstatement(BorshDeserialize::deserialize_reader(reader)?),
+                6 => ExpiryRequest::ReinstatedTransfer(ReinstatedTransfer {
+                    transfer: BorshDeserialize::deserialize_reader(reader)?,
+                    reinstatement_proof: read_proof(reader, &mut vote_lists)?,
+                }),
                 _ => {
                     return Err(build_decode_error(format!(
                         "expiry kind {kind_number} is unknown"
@@ -200,11 +222,11 @@ impl BorshDeserialize for ExpiryBatch {
     }
 }
 
-fn read_cancellation(
+fn read_proof(
     reader: &mut impl io::Read,
     vote_lists: &mut Vec<VoteList>,
-) -> io::Result<Cancellation> {
-    let (slot, signature, leaf_count, index) = BorshDeserialize::deserialize_reader(reader)?;
+) -> io::Result<FinalityProof> {
+    let (leaf_count, index) = BorshDeserialize::deserialize_reader(reader)?;
     let path: Vec<Hash> = read_list(reader)?;
     let number = usize::from(u16::deserialize_reader(reader)?);
     if number == vote_lists.len() {
@@ -216,9 +238,7 @@ fn read_cancellation(
     }
     let votes = vote_lists.get(number).cloned().ok_or_else(|| {
         let list_count = vote_lists.len();
-        build_decode_error(format!("a cancellation refers to vote list {number} of {list_count}"))
+        build_decode_error(format!("a proof refers to vote list {number} of {list_count}"))
     })?;
-    let revocation_proof =
-        FinalityProof { leaf_count, index, path, votes, key_changes: Vec::new() };
-    Ok(Cancellation { slot, signature, revocation_proof })
+    Ok(FinalityProof { leaf_count, index, path, votes, key_changes: Vec::new() })
 }

@@ -1,10 +1,11 @@
-//! The three signed requests, and their verification.
+//! The signed requests, and their verification.
 
 use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::{SignedDigest, SigningKey};
 
+use super::{ProvenRevocation, ReinstatedTransfer, Reinstatement, Suspension};
 use crate::{
     CertificateError, Domain, FinalityProof, Hash, IndexSet, Network, NetworkId, Signature,
     SignedTransfer, Slot, Transfer, TransferId, codec, verify_votes,
@@ -29,13 +30,12 @@ impl Revocation {
         TransferId(Domain::Revocation.hash(&[&network_id.0, &codec::encode(slot)]))
     }
 
-    /// Returns whether the slot's sender has signed it.
+    /// Returns whether the slot's sender has signed it or the slot's [`Suspension`], which slot queries show in its place.
     pub fn verify(&self, network_id: &NetworkId) -> bool {
-        let (public_key, digest) = (self.slot.sender.0, Self::compute_id(network_id, &self.slot).0);
-        quorumpay_crypto::verify_signature(&SignedDigest {
-            public_key,
-            digest,
-            signature: self.signature,
+        let (public_key, signature) = (self.slot.sender.0, self.signature);
+        [Self::compute_id, Suspension::compute_id].into_iter().any(|compute_id| {
+            let digest = compute_id(network_id, &self.slot).0;
+            quorumpay_crypto::verify_signature(&SignedDigest { public_key, digest, signature })
         })
     }
 
@@ -102,27 +102,76 @@ pub enum ExpiryRequest {
     Revocation(Revocation),
     Cancellation(Cancellation),
     Confirmation(Confirmation),
+    Suspension(Suspension),
+    ProvenRevocation(ProvenRevocation),
+    Reinstatement(Reinstatement),
+    ReinstatedTransfer(ReinstatedTransfer),
 }
 
 impl ExpiryRequest {
     pub fn get_slot(&self) -> &Slot {
         match self {
             Self::Revocation(Revocation { slot, .. })
-            | Self::Cancellation(Cancellation { slot, .. }) => slot,
-            Self::Confirmation(confirmation) => confirmation.transfer.transfer.get_slot(),
+            | Self::Cancellation(Cancellation { slot, .. })
+            | Self::Suspension(Suspension { slot, .. })
+            | Self::ProvenRevocation(ProvenRevocation { slot, .. }) => slot,
+            Self::Confirmation(Confirmation { transfer, .. })
+            | Self::Reinstatement(Reinstatement { transfer, .. })
+            | Self::ReinstatedTransfer(ReinstatedTransfer { transfer, .. }) => {
+                transfer.transfer.get_slot()
+            }
         }
     }
 
-    /// Returns the request's leaf in a batch. That of a confirmation is its transfer's id.
+    /// Returns the transfer that a validator locks when it accepts the request.
+    pub fn get_transfer(&self) -> Option<&SignedTransfer> {
+        match self {
+            Self::Confirmation(Confirmation { transfer, .. })
+            | Self::Reinstatement(Reinstatement { transfer, .. })
+            | Self::ReinstatedTransfer(ReinstatedTransfer { transfer, .. }) => Some(transfer),
+            _ => None,
+        }
+    }
+
+    /// Returns the certificate of the request that must precede this one.
+    pub fn get_proof(&self) -> Option<&FinalityProof> {
+        match self {
+            Self::Cancellation(request) => Some(&request.revocation_proof),
+            Self::ProvenRevocation(request) => Some(&request.suspension_proof),
+            Self::ReinstatedTransfer(request) => Some(&request.reinstatement_proof),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the request's certificate closes the slot. Any other only permits a further request.
+    pub fn closes_slot(&self) -> bool {
+        matches!(self, Self::Cancellation(_) | Self::Confirmation(_) | Self::ReinstatedTransfer(_))
+    }
+
+    /// Returns the request's leaf in a batch. That of a confirmation or a reinstated transfer is the transfer's id.
     pub fn compute_id(&self, network_id: &NetworkId) -> TransferId {
         match self {
-            Self::Revocation(request) => Revocation::compute_id(network_id, &request.slot),
+            Self::Revocation(_) | Self::ProvenRevocation(_) => {
+                Revocation::compute_id(network_id, self.get_slot())
+            }
             Self::Cancellation(request) => Cancellation::compute_id(network_id, &request.slot),
-            Self::Confirmation(request) => request.transfer.transfer.compute_id(network_id),
+            Self::Suspension(request) => Suspension::compute_id(network_id, &request.slot),
+            Self::Confirmation(Confirmation { transfer, .. })
+            | Self::ReinstatedTransfer(ReinstatedTransfer { transfer, .. }) => {
+                transfer.transfer.compute_id(network_id)
+            }
+            Self::Reinstatement(request) => {
+                Reinstatement::compute_id(&request.transfer.transfer.compute_id(network_id))
+            }
         }
     }
 
-    /// Returns whether the owner's signatures and a cancellation's `revocation_proof` are valid.
+    /// Returns whether `proof` shows that a quorum has accepted this request.
+    pub fn is_certified_by(&self, network: &Network, proof: &FinalityProof) -> bool {
+        proof.verify(network, self.compute_id(network.get_id())).is_ok()
+    }
+
+    /// Returns whether the owner's signatures and [`Self::get_proof`] are valid.
     pub fn verify(&self, network: &Network) -> bool {
         Self::verify_all(network, std::slice::from_ref(self))
     }
@@ -148,10 +197,17 @@ impl ExpiryRequest {
         network: &'a Network,
         requests: &'a [Self],
     ) -> impl Iterator<Item = usize> {
-        let mut verifier = RevocationVerifier { network, certified: HashMap::new() };
-        (0..requests.len()).filter(move |index| match &requests[*index] {
-            Self::Cancellation(each) => !verifier.verify_proof(&each.slot, &each.revocation_proof),
-            Self::Revocation(_) | Self::Confirmation(_) => false,
+        let (mut verifier, network_id) =
+            (ProofVerifier { network, certified: HashMap::new() }, network.get_id());
+        (0..requests.len()).filter(move |index| {
+            let request = &requests[*index];
+            let Some(proof) = request.get_proof() else { return false };
+            let id = match request {
+                Self::Cancellation(each) => Revocation::compute_id(network_id, &each.slot),
+                Self::ProvenRevocation(each) => Suspension::compute_id(network_id, &each.slot),
+                _ => Reinstatement::compute_id(&request.compute_id(network_id)),
+            };
+            !verifier.verify_proof(id, proof)
         })
     }
 
@@ -165,8 +221,25 @@ impl ExpiryRequest {
                 owners.push(index);
             };
             match request {
-                Self::Revocation(request) => push_signature(id.0, request.signature),
-                Self::Cancellation(request) => push_signature(id.0, request.signature),
+                Self::Revocation(Revocation { signature, .. })
+                | Self::Cancellation(Cancellation { signature, .. })
+                | Self::Suspension(Suspension { signature, .. })
+                | Self::ProvenRevocation(ProvenRevocation { signature, .. }) => {
+                    push_signature(id.0, *signature)
+                }
+                Self::ReinstatedTransfer(request) => {
+                    push_signature(id.0, request.transfer.signature)
+                }
+                Self::Reinstatement(Reinstatement { transfer, suspension_signature }) => {
+                    push_signature(
+                        transfer.transfer.compute_id(network.get_id()).0,
+                        transfer.signature,
+                    );
+                    push_signature(
+                        Suspension::compute_id(network.get_id(), slot).0,
+                        *suspension_signature,
+                    );
+                }
                 Self::Confirmation(Confirmation { transfer, signature }) => {
                     push_signature(id.0, transfer.signature);
                     push_signature(Confirmation::compute_digest(slot, &id), *signature);
@@ -178,15 +251,14 @@ impl ExpiryRequest {
     }
 }
 
-/// [`Revocation::verify_proof`] with a cache of the indexes that each vote list certifies in a batch.
-struct RevocationVerifier<'a> {
+/// Verifies proofs, with a cache of the indexes that each vote list certifies in a batch.
+struct ProofVerifier<'a> {
     network: &'a Network,
     certified: HashMap<(crate::BatchId, &'a Hash), IndexSet>,
 }
 
-impl<'a> RevocationVerifier<'a> {
-    fn verify_proof(&mut self, slot: &Slot, proof: &'a FinalityProof) -> bool {
-        let id = Revocation::compute_id(self.network.get_id(), slot);
+impl<'a> ProofVerifier<'a> {
+    fn verify_proof(&mut self, id: TransferId, proof: &'a FinalityProof) -> bool {
         let Ok((_, tree)) = proof.build_tree(id) else { return false };
         let (committee, batch_id) = (self.network.get_committee(), tree.get_batch_id());
         let certified =

@@ -1,11 +1,14 @@
 //! The requests that a validator stores for an open slot, as slot queries and reports carry them.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::SignedDigest;
 
-use super::{Cancellation, Confirmation, Revocation};
+use super::{Cancellation, Confirmation, Revocation, Suspension};
 use crate::{
     FinalityProof, Network, NetworkId, Signature, SignedTransfer, Slot, TransferId,
+    codec::build_decode_error,
     message::{SlotState, SlotStatus},
 };
 
@@ -18,16 +21,60 @@ pub struct ConfirmedId {
 
 /// The owner's signature of each stored request. Only a recovery can give a slot both a cancellation and
 /// a confirmation.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SlotExpiry {
+    /// That of the revocation, or of the suspension while there is no revocation.
     pub revocation: Option<Signature>,
+    /// Whether `revocation` is that of the suspension.
+    pub is_suspension: bool,
+    /// Whether the slot has a reinstatement. It needs `revocation`, and counts only beside a lock.
+    pub is_reinstated: bool,
     pub cancellation: Option<Signature>,
     pub confirmation: Option<ConfirmedId>,
     /// Lets others forward the cancellation. No vote depends on it, so a validator may omit it.
     pub revocation_proof: Option<FinalityProof>,
 }
 
+/// The first byte is the tag of `revocation`, with a further bit for each flag.
+impl BorshSerialize for SlotExpiry {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let tag = 1 | u8::from(self.is_suspension) << 1 | u8::from(self.is_reinstated) << 2;
+        match &self.revocation {
+            Some(signature) => (tag, signature).serialize(writer)?,
+            None => 0u8.serialize(writer)?,
+        }
+        (&self.cancellation, &self.confirmation, &self.revocation_proof).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for SlotExpiry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let tag = u8::deserialize_reader(reader)?;
+        let revocation = match tag {
+            0 => None,
+            1 | 3 | 5 | 7 => Some(Signature::deserialize_reader(reader)?),
+            _ => return Err(build_decode_error(format!("revocation tag {tag} is unknown"))),
+        };
+        let (is_suspension, is_reinstated) = (tag & 2 != 0, tag & 4 != 0);
+        let (cancellation, confirmation, revocation_proof) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            revocation,
+            is_suspension,
+            is_reinstated,
+            cancellation,
+            confirmation,
+            revocation_proof,
+        })
+    }
+}
+
 impl SlotExpiry {
+    /// Returns whether the slot has a revocation, and not only a suspension.
+    pub fn is_revoked(&self) -> bool {
+        self.revocation.is_some() && !self.is_suspension
+    }
+
     pub fn is_empty(&self) -> bool {
         self.revocation.is_none() && self.cancellation.is_none() && self.confirmation.is_none()
     }
@@ -38,8 +85,10 @@ impl SlotExpiry {
         network_id: &NetworkId,
         slot: &Slot,
     ) -> impl Iterator<Item = SignedDigest> + use<> {
+        let compute_id =
+            if self.is_suspension { Suspension::compute_id } else { Revocation::compute_id };
         let signed = [
-            self.revocation.map(|each| (Revocation::compute_id(network_id, slot).0, each)),
+            self.revocation.map(|each| (compute_id(network_id, slot).0, each)),
             self.cancellation.map(|each| (Cancellation::compute_id(network_id, slot).0, each)),
             (self.confirmation).map(|each| {
                 (Confirmation::compute_digest(slot, &each.transfer_id), each.signature)

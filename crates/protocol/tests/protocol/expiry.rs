@@ -166,3 +166,59 @@ fn vote_list_with_many_paths_is_verified_once() {
     assert!(verify(&requests[..1]));
     assert!(!limit_work(codec::get_encoded_length(batch), || verify(batch.get_requests())));
 }
+
+#[test]
+fn request_around_a_suspension_is_valid_only_with_its_own_signature_and_proof() {
+    use ExpiryRequest::*;
+    let test = TestNetwork::new(4, &[]);
+    let [signed, rival] = [1, 2].map(|amount| test.sign_transfer(0, 0, &[(1, amount)]));
+    let valid = [
+        test.sign_suspension(0, 0),
+        test.sign_proven_revocation(0, 0),
+        test.build_reinstatement(0, &signed),
+        test.build_reinstated_transfer(0, &signed),
+    ];
+    for request in &valid {
+        let batch = build_batch([request.clone(), request.clone()]);
+        assert_eq!(codec::decode(&codec::encode(&batch)).as_ref(), Ok(&batch));
+        assert!(request.verify(&test.network));
+    }
+    let [
+        Suspension(suspension),
+        ProvenRevocation(proven),
+        Reinstatement(reinstatement),
+        ReinstatedTransfer(reinstated),
+    ] = valid
+    else {
+        panic!()
+    };
+    let Cancellation(cancellation) = test.sign_cancellation(0, 0) else { panic!() };
+    let (slot, proof) = (suspension.slot, proven.suspension_proof.clone());
+    use quorumpay_protocol::expiry as request;
+    let invalid = [
+        Revocation(request::Revocation { slot, signature: suspension.signature }),
+        Suspension(request::Suspension { slot, signature: proven.signature }),
+        ProvenRevocation(request::ProvenRevocation {
+            signature: suspension.signature,
+            ..proven.clone()
+        }),
+        ProvenRevocation(request::ProvenRevocation {
+            suspension_proof: cancellation.revocation_proof.clone(),
+            ..proven.clone()
+        }),
+        Cancellation(request::Cancellation { revocation_proof: proof.clone(), ..cancellation }),
+        Reinstatement(request::Reinstatement {
+            suspension_signature: proven.signature,
+            ..reinstatement
+        }),
+        ReinstatedTransfer(request::ReinstatedTransfer { transfer: rival, ..reinstated.clone() }),
+        ReinstatedTransfer(request::ReinstatedTransfer {
+            reinstatement_proof: proof,
+            ..reinstated
+        }),
+    ];
+    assert_eq!(
+        ExpiryRequest::find_invalid(&test.network, &invalid),
+        Vec::from_iter(0..invalid.len())
+    );
+}

@@ -15,7 +15,9 @@ use std::{
     time::Duration,
 };
 
-use quorumpay_driver::{Driver, DriverConfig, Operation, Outcome, verify_operations};
+use quorumpay_driver::{
+    Driver, DriverConfig, ExpiryOutcome, Operation, Outcome, Reply, verify_operations,
+};
 use quorumpay_protocol::{
     EquivocationProof, SignedTransfer, Slot, codec,
     limits::{MAX_BATCH_OUTPUTS, OUTPUTS_PER_OPENING_FEE, TARGET_LIST_BYTES},
@@ -206,16 +208,30 @@ impl StaleLockResolver {
             let copy_frame = |validator| OutgoingFrame { validator, bytes: frame.bytes.clone() };
             context.frames.extend(frame.validators.iter().map(copy_frame));
         }
+        let mut next_operations = Vec::new();
         for completion in output.completions {
-            let output_count = self.completing.remove(&completion.tag).unwrap_or(0);
-            if let quorumpay_driver::Reply::Outcome(Outcome::Refused(_)) = completion.reply {
-                self.refused_slots.record_refusal(context.timer.now, completion.tag, output_count);
+            let (slot, reply) = (completion.tag, completion.reply);
+            let output_count = self.completing.remove(&slot).unwrap_or(0);
+            if let Some(operation) = self.revocations.build_next_operation(&slot, &reply) {
+                next_operations.push(((slot, output_count), operation));
+                continue;
             }
-            if let quorumpay_driver::Reply::Outcome(Outcome::Final(_)) = completion.reply {
+            if let Reply::Outcome(Outcome::Refused(_))
+            | Reply::Expiry(ExpiryOutcome::Refused | ExpiryOutcome::Frozen) = reply
+            {
+                self.refused_slots.record_refusal(context.timer.now, slot, output_count);
+            }
+            if let Reply::Outcome(Outcome::Final(_)) | Reply::Expiry(ExpiryOutcome::Closed(_)) =
+                reply
+            {
                 context.statistics.completed_transfer_count += 1;
             } else {
-                self.revocations.record_failure(completion.tag);
+                self.revocations.record_failure(slot);
             }
+        }
+        if !next_operations.is_empty() {
+            self.submit_operations(context, next_operations);
+            context.timer.arm_timeout(context.timer.now);
         }
         if let Some(timeout) = self.driver.get_next_timeout() {
             context.timer.arm_timeout(timeout);
@@ -224,16 +240,26 @@ impl StaleLockResolver {
 
     fn complete_transfers<K>(&mut self, context: &Context<K>, transfers: Vec<SignedTransfer>) {
         let mut output_count: usize = self.completing.values().sum();
-        let is_unrevoked =
-            |signed: &SignedTransfer| !self.revocations.is_revoked(signed.transfer.get_slot());
-        let operations = transfers.into_iter().filter(is_unrevoked).filter_map(|transfer| {
+        let operations = transfers.into_iter().filter_map(|transfer| {
             let tag = (*transfer.transfer.get_slot(), transfer.transfer.count_outputs());
+            if self.revocations.is_revoked(&tag.0) || self.completing.contains_key(&tag.0) {
+                return None;
+            }
             output_count += tag.1;
             (output_count <= MAX_COMPLETING_OUTPUTS)
-                .then_some((tag, Operation::Submit { transfer, notify_spendable: false }))
+                .then(|| (tag, self.revocations.start_operation(transfer)))
         });
-        let (valid, _) =
-            verify_operations(&context.network, context.timer.now, operations.collect());
+        let operations = operations.collect();
+        self.submit_operations(context, operations);
+    }
+
+    /// Each operation comes with its slot and its output count.
+    fn submit_operations<K>(
+        &mut self,
+        context: &Context<K>,
+        operations: Vec<((Slot, usize), Operation)>,
+    ) {
+        let (valid, _) = verify_operations(&context.network, context.timer.now, operations);
         for ((slot, output_count), operation) in valid {
             if self.completing.insert(slot, output_count).is_none() {
                 self.driver.submit_operation(context.timer.now, slot, operation);

@@ -110,3 +110,27 @@ fn transfer_is_given_up_at_more_than_f_revocations() {
     assert_eq!(count_requests(&cluster, |request| request.get_batch().is_some()), 0);
     assert_eq!(cluster.read_account(0, 0).next_sequence.0, 0);
 }
+
+#[test]
+fn final_transfer_is_completed_beside_a_suspension_and_a_silent_voter() {
+    let mut cluster = Cluster::start(4);
+    let (transfer, suspension) =
+        (cluster.test.sign_transfer(0, 0, &[(2, 1)]), cluster.test.sign_suspension(0, 0));
+    cluster.lock_transfers(1..4, &[transfer]);
+    store_requests(&mut cluster, 0..1, &[suspension]);
+    cluster.stop_validator(3);
+    cluster.wait_until_applied(40 * SECOND, 0..3, 1);
+    assert_eq!(cluster.read_account(0, 2).credit_count, 1);
+}
+
+#[test]
+fn transfer_that_a_quorum_has_suspended_is_not_reinstated() {
+    let mut cluster = Cluster::start(4);
+    let (transfer, suspension) =
+        (cluster.test.sign_transfer(0, 0, &[(2, 1)]), cluster.test.sign_suspension(0, 0));
+    cluster.lock_transfers(0..1, &[transfer]);
+    store_requests(&mut cluster, 1..4, &[suspension]);
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.sum_statistics(|statistics| statistics.revoked_transfer_count), 1);
+    assert_eq!(cluster.get_status(0).applied_count, 0);
+}

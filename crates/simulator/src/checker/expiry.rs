@@ -1,12 +1,17 @@
 //! The invariants of revocations, cancellations and confirmations.
 //!
-//! A slot has two rounds. The votes of the first are on its transfers and its revocation, and those of the second
-//! on its cancellation and its confirmations. An honest validator accepts one request in each.
+//! A slot has three rounds, and an honest validator accepts one request in each.
+//!
+//! | round | its votes are on |
+//! | --- | --- |
+//! | first | the transfers, and the suspension or a revocation without a proof, which count as one request |
+//! | second | the revocation and the reinstatements |
+//! | third | the cancellation, the confirmations and the reinstated transfers |
 
 use quorumpay_ledger::{Ledger, SlotLocation};
 use quorumpay_protocol::{
     Slot, TransferId, ValidatorIndex, Vote,
-    expiry::{Cancellation, ExpiryBatch, ExpiryRequest, Revocation},
+    expiry::{Cancellation, ExpiryBatch, ExpiryRequest, Reinstatement, Revocation},
 };
 
 use super::{Checked, Checker, SlotState, require};
@@ -15,6 +20,7 @@ use crate::Counter;
 /// The kinds of the valid requests for one slot that have reached any validator.
 #[derive(Default)]
 pub struct SentExpiries {
+    has_suspension: bool,
     has_revocation: bool,
     has_cancellation: bool,
     has_confirmation: bool,
@@ -23,7 +29,7 @@ pub struct SentExpiries {
 }
 
 impl SlotState {
-    /// Checks that the two rounds do not end differently.
+    /// Checks that the rounds do not end differently.
     pub(super) fn check_rounds(&self, revocation_id: TransferId) -> Checked {
         let paid = self.votes.get_certifiable().filter(|id| *id != revocation_id);
         let decided = self.decision_votes.get_certifiable();
@@ -31,6 +37,11 @@ impl SlotState {
             paid.zip(decided).is_none_or(|(paid, decided)| paid == decided),
             NeverPaidAndCancelled,
             "{paid:?} and the decision {decided:?} each have a quorum of votes"
+        );
+        require!(
+            paid.is_none() || !self.revocation_votes.has_quorum(revocation_id),
+            NeverPaidAndCancelled,
+            "{paid:?} and the revocation each have a quorum of votes"
         );
         Ok(())
     }
@@ -51,6 +62,8 @@ impl SlotState {
             _ if stored.cancellation.is_some() || stored.confirmation.is_some() => true,
             // Only the owner can end a revoked slot, unless it has handed over a certificate that is not lost.
             _ if has_revocation => self.record.is_some() && is_record_obtainable,
+            // Relays need to reinstate only a final transfer.
+            _ if self.expiries.has_suspension => self.certified.is_some(),
             SlotLocation::Open { lock: Some(_), .. } => true,
             _ => self.certified.is_some(),
         }
@@ -76,7 +89,12 @@ impl Checker {
             if !invalid.contains(&index) {
                 let sent = &mut self.slots.entry(*request.get_slot()).or_default().expiries;
                 *match request {
-                    ExpiryRequest::Revocation(_) => &mut sent.has_revocation,
+                    ExpiryRequest::Suspension(_)
+                    | ExpiryRequest::Reinstatement(_)
+                    | ExpiryRequest::ReinstatedTransfer(_) => &mut sent.has_suspension,
+                    ExpiryRequest::Revocation(_) | ExpiryRequest::ProvenRevocation(_) => {
+                        &mut sent.has_revocation
+                    }
                     ExpiryRequest::Cancellation(_) => &mut sent.has_cancellation,
                     ExpiryRequest::Confirmation(_) => &mut sent.has_confirmation,
                 } = true;
@@ -88,7 +106,7 @@ impl Checker {
     pub fn record_expiry_request(&mut self, request: &ExpiryRequest) -> usize {
         let id = request.compute_id(self.network.get_id());
         let ids = &mut self.slots.entry(*request.get_slot()).or_default().expiries.decision_ids;
-        if !matches!(request, ExpiryRequest::Revocation(_)) && !ids.contains(&id) {
+        if request.closes_slot() && !ids.contains(&id) {
             ids.push(id);
         }
         ids.len()
@@ -108,30 +126,45 @@ impl Checker {
                 OwnerSignature,
                 "validator {signer} accepted the forged {request:?}"
             );
-            let votes = match request {
-                ExpiryRequest::Revocation(_) => &mut state.votes,
-                ExpiryRequest::Cancellation(_) => {
-                    require!(
-                        state.votes.has_quorum(revocation_id),
-                        QuorumOfVotes,
-                        "validator {signer} accepted the cancellation of the unrevoked {slot:?}"
-                    );
-                    &mut state.decision_votes
+            if let Some(signed) = request.get_transfer() {
+                require!(
+                    validator.history.was_spendable(&signed.transfer),
+                    LedgerRules,
+                    "validator {signer} accepted {id}, whose transfer was never next and funded on its disk"
+                );
+                validator.accepted.push((signed.transfer.clone(), vote.body.view.clone()));
+            }
+            let is_justified = match request {
+                ExpiryRequest::ProvenRevocation(_) => state.votes.has_quorum(revocation_id),
+                ExpiryRequest::Cancellation(_) => state.revocation_votes.has_quorum(revocation_id),
+                ExpiryRequest::ReinstatedTransfer(_) => {
+                    state.revocation_votes.has_quorum(Reinstatement::compute_id(&id))
                 }
-                ExpiryRequest::Confirmation(request) => {
-                    let transfer = &request.transfer.transfer;
-                    require!(
-                        validator.history.was_spendable(transfer),
-                        LedgerRules,
-                        "validator {signer} confirmed {id}, which was never next and funded on its disk"
-                    );
-                    validator.accepted.push((transfer.clone(), vote.body.view.clone()));
-                    &mut state.decision_votes
-                }
+                _ => true,
             };
-            validator.accepted_expiries.push((slot, id));
-            votes.add_vote(id, vote, validator.loss_count, &mut self.coverage)?;
-            votes.check_quorums(id, &self.is_compromised, self.honest_quorum)?;
+            require!(
+                is_justified,
+                QuorumOfVotes,
+                "validator {signer} accepted {request:?}, whose proof lacks a quorum of votes"
+            );
+            let rounds = match request {
+                ExpiryRequest::Suspension(_) => vec![(&mut state.votes, revocation_id)],
+                ExpiryRequest::Revocation(_) => {
+                    vec![(&mut state.votes, id), (&mut state.revocation_votes, id)]
+                }
+                _ if request.closes_slot() => vec![(&mut state.decision_votes, id)],
+                _ => vec![(&mut state.revocation_votes, id)],
+            };
+            match request {
+                ExpiryRequest::ReinstatedTransfer(_) => {
+                    self.coverage.increment(Counter::ReinstatedVotes)
+                }
+                _ => validator.accepted_expiries.push((slot, StoredKind::from_request(request))),
+            }
+            for (votes, id) in rounds {
+                votes.add_vote(id, vote, validator.loss_count, &mut self.coverage)?;
+                votes.check_quorums(id, &self.is_compromised, self.honest_quorum)?;
+            }
             state.check_rounds(revocation_id)?;
         }
         Ok(())
@@ -139,11 +172,11 @@ impl Checker {
 
     /// Checks that `ledger` has every request that `validator` has accepted since its last disk loss.
     pub(super) fn check_stored_expiries(&self, validator: usize, ledger: &Ledger) -> Checked {
-        for (slot, id) in &self.validators[validator].accepted_expiries {
+        for (slot, kind) in &self.validators[validator].accepted_expiries {
             require!(
-                self.has_expiry(ledger, slot, *id),
+                kind.is_stored(ledger, slot),
                 OneVotePerSlot,
-                "validator {validator} has lost the request {id} for {slot:?}"
+                "validator {validator} has lost the {kind:?} of {slot:?}"
             );
         }
         Ok(())
@@ -157,17 +190,36 @@ impl Checker {
     ) -> Checked {
         let incarnation = ledger.get_incarnations().get_incarnation(validator);
         for (slot, state) in &self.slots {
-            let [first, decision] = [&state.votes, &state.decision_votes].map(|votes| {
-                let (compromised, quorum) = (&self.is_compromised, self.honest_quorum);
-                votes.find_unfenced_transfer(validator, incarnation, compromised, quorum)
-            });
-            let revocation =
-                first.filter(|id| *id == Revocation::compute_id(self.network.get_id(), slot));
-            for id in revocation.into_iter().chain(decision) {
+            let [first, second, third] =
+                [&state.votes, &state.revocation_votes, &state.decision_votes].map(|votes| {
+                    let (compromised, quorum) = (&self.is_compromised, self.honest_quorum);
+                    votes.find_unfenced_transfer(validator, incarnation, compromised, quorum)
+                });
+            let network_id = self.network.get_id();
+            let revocation_id = Revocation::compute_id(network_id, slot);
+            let kinds = [
+                first.filter(|id| *id == revocation_id).map(|_| StoredKind::Suspension),
+                second.map(|id| {
+                    if id == revocation_id {
+                        StoredKind::Revocation
+                    } else {
+                        StoredKind::Reinstatement
+                    }
+                }),
+                third.and_then(|id| match id == Cancellation::compute_id(network_id, slot) {
+                    true => Some(StoredKind::Cancellation),
+                    // A certified reinstatement already excludes the cancellation.
+                    false if state.revocation_votes.has_quorum(Reinstatement::compute_id(&id)) => {
+                        None
+                    }
+                    false => Some(StoredKind::Confirmation),
+                }),
+            ];
+            for kind in kinds.into_iter().flatten() {
                 require!(
-                    self.has_expiry(ledger, slot, id),
+                    kind.is_stored(ledger, slot),
                     CompleteReports,
-                    "validator {validator} recovered without the request {id} for {slot:?}"
+                    "validator {validator} recovered without the {kind:?} of {slot:?}"
                 );
             }
             if let Some(stored) = ledger.get_locks().get_expiry(slot) {
@@ -178,18 +230,43 @@ impl Checker {
         }
         Ok(())
     }
+}
 
-    /// Returns whether `ledger` has applied `slot`, or stores the kind of request whose leaf is `id`.
-    fn has_expiry(&self, ledger: &Ledger, slot: &Slot, id: TransferId) -> bool {
-        let (locks, network_id) = (ledger.get_locks(), self.network.get_id());
+/// What a validator stores for an accepted request.
+#[derive(Clone, Copy, Debug)]
+pub enum StoredKind {
+    /// A revocation replaces it.
+    Suspension,
+    Revocation,
+    Reinstatement,
+    Cancellation,
+    Confirmation,
+}
+
+impl StoredKind {
+    fn from_request(request: &ExpiryRequest) -> Self {
+        match request {
+            ExpiryRequest::Suspension(_) => Self::Suspension,
+            ExpiryRequest::Revocation(_) | ExpiryRequest::ProvenRevocation(_) => Self::Revocation,
+            ExpiryRequest::Reinstatement(_) | ExpiryRequest::ReinstatedTransfer(_) => {
+                Self::Reinstatement
+            }
+            ExpiryRequest::Cancellation(_) => Self::Cancellation,
+            ExpiryRequest::Confirmation(_) => Self::Confirmation,
+        }
+    }
+
+    /// Returns whether `ledger` has applied `slot`, or stores this kind for it.
+    fn is_stored(self, ledger: &Ledger, slot: &Slot) -> bool {
+        let locks = ledger.get_locks();
         let stored = locks.get_expiry(slot).unwrap_or_default();
         matches!(locks.locate_slots(&[*slot])[0], SlotLocation::Applied)
-            || if id == Revocation::compute_id(network_id, slot) {
-                stored.revocation.is_some()
-            } else if id == Cancellation::compute_id(network_id, slot) {
-                stored.cancellation.is_some()
-            } else {
-                stored.confirmation.is_some()
+            || match self {
+                Self::Suspension => stored.revocation.is_some(),
+                Self::Revocation => stored.is_revoked(),
+                Self::Reinstatement => stored.is_reinstated,
+                Self::Cancellation => stored.cancellation.is_some(),
+                Self::Confirmation => stored.confirmation.is_some(),
             }
     }
 }

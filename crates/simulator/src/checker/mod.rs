@@ -24,7 +24,7 @@ use quorumpay_protocol::{
 
 use self::{
     checkpoints::CheckpointChecker,
-    expiry::SentExpiries,
+    expiry::{SentExpiries, StoredKind},
     history::{History, StateId},
     votes::SlotVotes,
 };
@@ -97,9 +97,11 @@ struct SlotState {
     multi_output_ids: BTreeSet<TransferId>,
     /// Each validator's `loss_count` when a device first sent a proposal for the slot.
     initial_loss_counts: Vec<u32>,
-    /// Those on its transfers and its revocation.
+    /// Those on its transfers and its suspension.
     votes: SlotVotes,
-    /// Those on its cancellation and its confirmations.
+    /// Those on its revocation and its reinstatements.
+    revocation_votes: SlotVotes,
+    /// Those on its cancellation, its confirmations and its reinstated transfers.
     decision_votes: SlotVotes,
     expiries: SentExpiries,
     certified: Option<TransferId>,
@@ -114,8 +116,8 @@ struct ValidatorState {
     loss_count: u32,
     /// Each transfer that it has accepted since its last disk loss, with the view of the vote.
     accepted: Vec<(Transfer, IncarnationVector)>,
-    /// The leaf of each revocation, cancellation and confirmation that it has accepted since then.
-    accepted_expiries: Vec<(Slot, TransferId)>,
+    /// Each expiry request that it has accepted since then.
+    accepted_expiries: Vec<(Slot, StoredKind)>,
     /// The announcements that its reports have confirmed since its last disk loss.
     reported_view: IncarnationVector,
     /// The transfers that were applied or deferred at its last commit.
@@ -137,7 +139,7 @@ pub struct CommitPoint {
 pub struct DiskState {
     loss_count: u32,
     accepted: Vec<(Transfer, IncarnationVector)>,
-    accepted_expiries: Vec<(Slot, TransferId)>,
+    accepted_expiries: Vec<(Slot, StoredKind)>,
     reported_view: IncarnationVector,
     reported_sequences: HashMap<Address, Sequence>,
     commit: CommitPoint,

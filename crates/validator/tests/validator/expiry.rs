@@ -410,3 +410,33 @@ fn recovery_adopts_the_requests_of_many_pages() {
     let ledger = cluster.nodes[0].get_components().validator.get_ledger();
     assert_eq!(ledger.get_locks().get_expiry_count(), ACCOUNT_COUNT as u64);
 }
+
+#[test]
+fn suspension_and_lock_exclude_each_other_until_a_proof_overrides_either() {
+    let (mut cluster, Requests { transfer, .. }) = start_cluster();
+    let suspension = cluster.test.sign_suspension(0, 0);
+    cluster.collect_votes(&[0], &transfer);
+    assert_eq!(cluster.offer_request(0, &suspension), CONFLICT);
+    cluster.store_request(&[0], &cluster.test.sign_proven_revocation(0, 0));
+
+    cluster.store_request(&[1], &suspension);
+    assert_eq!(cluster.request_vote(1, &transfer), None);
+    cluster.store_request(&[0, 1], &cluster.test.build_reinstated_transfer(0, &transfer));
+}
+
+#[test]
+fn reinstatement_and_revocation_exclude_each_other() {
+    let (mut cluster, Requests { transfer, rival, revocation, .. }) = start_cluster();
+    let proven = cluster.test.sign_proven_revocation(0, 0);
+    let [reinstatement, other] =
+        [&transfer, &rival].map(|each| cluster.test.build_reinstatement(0, each));
+    cluster.store_request(&[0, 1, 2], &cluster.test.sign_suspension(0, 0));
+    cluster.store_request(&[0], &reinstatement);
+    for request in [&proven, &revocation, &other] {
+        assert_eq!(cluster.offer_request(0, request), CONFLICT);
+    }
+    for (index, request) in [(1, &proven), (2, &revocation)] {
+        cluster.store_request(&[index], request);
+        assert_eq!(cluster.offer_request(index, &reinstatement), CONFLICT);
+    }
+}

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, iter, ops::Range, sync::Arc, time::Duration};
 
 use quorumpay_driver::{ExpiryOutcome, Failure, Outcome, PendingReason, Refusal, SlotReport};
 use quorumpay_protocol::{
-    Amount, Certificate, CertificateFile, Sequence, Signature, Signed, SignedTransfer, Slot,
-    TransferId, ValidatorIndex,
+    Amount, Certificate, CertificateFile, FinalityProof, Sequence, Signature, Signed,
+    SignedTransfer, Slot, TransferId, ValidatorIndex,
     message::ReadReply,
     preflight::{Preflight, PreflightProof},
     proposal::{AcceptorReport, Proposal, ProposedTransfer},
@@ -61,7 +61,10 @@ impl Action {
 /// An [`ExpiryRequest`](quorumpay_protocol::expiry::ExpiryRequest) without its signatures.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ExpiryStep {
+    /// The suspension, with which a revocation begins.
     Revoke(Slot),
+    /// The revocation itself, with the suspension's certificate.
+    CompleteRevocation(Slot, Box<FinalityProof>),
     /// A cancellation, or the confirmation of a transfer that the account has signed before.
     Decide(Arc<ProposedTransfer>),
 }
@@ -69,7 +72,7 @@ pub enum ExpiryStep {
 impl ExpiryStep {
     pub fn get_slot(&self) -> &Slot {
         match self {
-            Self::Revoke(slot) => slot,
+            Self::Revoke(slot) | Self::CompleteRevocation(slot, _) => slot,
             Self::Decide(decision) => decision.get_slot(),
         }
     }

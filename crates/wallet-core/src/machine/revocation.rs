@@ -1,10 +1,10 @@
-//! Closes the next slot without waiting for its transfer: the wallet revokes the slot, agrees with the account's
-//! other stores on a decision, and sends that.
+//! Closes the next slot without waiting for its transfer: the wallet suspends and then revokes the slot, agrees with
+//! the account's other stores on a decision, and sends that.
 //!
-//! | the revocation | the wallet proposes |
+//! | the suspension and the revocation | the wallet proposes |
 //! | --- | --- |
-//! | gets a certificate | to cancel the slot |
-//! | is refused, and a validator shows a signed transfer | to confirm that transfer |
+//! | get certificates | to cancel the slot |
+//! | are refused, and a validator shows a signed transfer | to confirm that transfer |
 //!
 //! The steps depend on no payment: [`WalletMachine::revoke_next_slot`] starts them, and any certificate for the
 //! slot ends them. The store has the revocation and the decision before either is sent.
@@ -13,9 +13,9 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_driver::{ExpiryOutcome, Failure, Refusal};
 use quorumpay_protocol::{
-    Sequence, SignedTransfer, Transfer,
+    FinalityProof, Sequence, SignedTransfer, Transfer,
     codec::get_encoded_length,
-    expiry::Revocation,
+    expiry::{Revocation, Suspension},
     proposal::{
         AcceptorReport, Ballot, Proposal, ProposalTerms, ProposedTransfer, get_device_number,
     },
@@ -44,6 +44,8 @@ pub(super) struct Revoker {
 enum Step {
     #[default]
     Revoke,
+    /// The suspension has this certificate, so no transfer is final, and the revocation strands none.
+    CompleteRevocation(Box<FinalityProof>),
     /// The revocation is refused. The next state query may show a transfer to confirm.
     FindLock,
     /// The wallet proposes `candidate`, unless a validator has accepted another decision.
@@ -192,6 +194,9 @@ impl<S: Store> WalletMachine<S> {
             Step::Revoke | Step::FindLock => {
                 return self.start_expiry_step(ExpiryStep::Revoke(slot));
             }
+            Step::CompleteRevocation(proof) => {
+                return self.start_expiry_step(ExpiryStep::CompleteRevocation(slot, proof));
+            }
             Step::Promise { candidate, needs_fee_check } => {
                 self.revoker.round = self.revoker.round.saturating_add(1);
                 self.agreement.ballot_start_time = now;
@@ -235,8 +240,14 @@ impl<S: Store> WalletMachine<S> {
         self.revoker.needs_query = !matches!(outcome, Err(Failure::Overloaded | Failure::NoQuorum));
         match outcome.map_err(|failure| RetryReason::UnansweredExpiry(failure.to_string()))? {
             ExpiryOutcome::Closed(certificate) => self.handle_certificate(now, certificate),
+            ExpiryOutcome::Revoked(proof) if matches!(step, ExpiryStep::Revoke(_)) => {
+                Suspension::verify_proof(&self.network, &slot, &proof)
+                    .map_err(|_| RetryReason::InvalidReply)?;
+                self.advance_revocation(Step::CompleteRevocation(proof));
+                Ok(())
+            }
             ExpiryOutcome::Revoked(proof) => {
-                let is_valid = matches!(step, ExpiryStep::Revoke(_))
+                let is_valid = matches!(step, ExpiryStep::CompleteRevocation(..))
                     && Revocation::verify_proof(&self.network, &slot, &proof).is_ok();
                 is_valid.then_some(()).ok_or(RetryReason::InvalidReply)?;
                 let candidate = ProposedTransfer::new_cancellation(slot, *proof);
@@ -252,8 +263,11 @@ impl<S: Store> WalletMachine<S> {
     }
 
     fn advance_revocation(&mut self, step: Step) {
+        // A revocation that keeps failing repeats the suspension, which must not end its backoff.
+        if !matches!(step, Step::CompleteRevocation(_)) {
+            self.failure_count = 0;
+        }
         (self.revoker.next_step, self.revoker.needs_query) = (step, false);
-        self.failure_count = 0;
     }
 
     pub(super) fn handle_decision_report(

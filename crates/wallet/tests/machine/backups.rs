@@ -132,7 +132,7 @@ fn cancel_after_backup(model: &mut Model, is_signed: bool) -> Machine {
     }
     let backup = model.open_default(store.copy_contents());
     newer.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
-    let results = model.run_actions(&mut newer, if is_signed { 4 } else { 6 }).unwrap();
+    let results = model.run_actions(&mut newer, if is_signed { 5 } else { 7 }).unwrap();
     let results = [results, newer.poll(model.now).unwrap().results].concat();
     assert!(matches!(results[..], [(_, Err(WalletError::Cancelled(_)))]), "{results:?}");
     backup

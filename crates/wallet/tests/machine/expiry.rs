@@ -4,7 +4,11 @@ use std::{cell::Cell, future::poll_fn, ops::Range, task::Poll, time::Duration};
 
 use futures::FutureExt;
 use quorumpay_client::{ExpiryOutcome, Failure};
-use quorumpay_protocol::{Certificate, SignedTransfer, count_leaves};
+use quorumpay_protocol::{
+    Certificate, SignedTransfer, count_leaves,
+    expiry::ExpiryBatch,
+    message::{Request, Response},
+};
 use quorumpay_testkit::build_vote_request;
 use quorumpay_wallet::*;
 
@@ -448,4 +452,21 @@ fn transfer_of_another_device_is_no_proof_of_an_expiry() {
     assert_eq!(expect_expiry(&model.run_machine(&mut first), "a"), None);
     let statuses = model.open_default(store).read_statuses(&[build_payment("a", 1)]).unwrap();
     assert!(matches!(statuses[..], [PaymentStatus::Expired(Expiry { certificate: None, .. })]));
+}
+
+#[test]
+fn revocation_is_not_signed_while_the_transfer_may_be_final() {
+    let mut model = Model::new(100);
+    let (_, mut machine) = open_device(&model, 1);
+    let signed = sign_and_expire(&mut model, &mut machine, &[build_expiring("a")], 0..QUORUM);
+    let ExpiryStep::Decide(decision) = run_until_decision(&mut model, &mut machine) else {
+        panic!()
+    };
+    assert!(!decision.is_cancellation());
+    let reinstatement = ExpiryBatch::from(model.cluster.test.build_reinstatement(0, &signed));
+    for index in 0..VALIDATOR_COUNT {
+        let request = Request::ExpiryVote(reinstatement.clone().into());
+        let response = model.cluster.send_intercepted_request(index, request);
+        assert!(matches!(response, Some(Response::Vote(reply)) if reply.reasons.is_empty()));
+    }
 }

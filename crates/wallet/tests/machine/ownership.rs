@@ -11,7 +11,7 @@ use crate::{
 };
 
 const AGREEMENT: [&str; 4] = ["preflight", "propose", "propose", "submit"];
-const FENCE: [&str; 5] = ["preflight", "expiry", "propose", "propose", "expiry"];
+const FENCE: [&str; 6] = ["preflight", "expiry", "expiry", "propose", "propose", "expiry"];
 
 fn trace_key(model: &mut Model, machine: &mut Machine, key: &str) -> Vec<&'static str> {
     let mut names = trace_payment(model, machine, build_payment(key, 1));

@@ -71,7 +71,8 @@ fn expiry_of_a_reopened_owner_needs_no_state_query_even_after_failures() {
         let failure = failures.pop_if(|_| matches!(action, Action::SubmitExpiry(_)))?;
         Some(ActionResult::SubmitExpiry(Err(failure)))
     });
-    let expected = ["preflight", "expiry", "expiry", "expiry", "propose", "propose", "expiry"];
+    let expected =
+        ["preflight", "expiry", "expiry", "expiry", "expiry", "propose", "propose", "expiry"];
     assert_eq!(names[..expected.len()], expected);
     assert!(matches!(machine.list_failed()[0].to_error(), WalletError::Expired(_)));
     assert!(model.certified[&0].transfer.is_cancellation());

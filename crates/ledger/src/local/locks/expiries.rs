@@ -63,7 +63,12 @@ impl ExpiryTable {
             && offered.cancellation.is_some()
             && self.proof_bytes + measure_proof(offered) <= MAX_PROOF_BYTES;
         offered.revocation_proof.take_if(|_| !needs_proof);
-        offered.revocation.take_if(|_| stored.revocation.is_some());
+        let is_stronger = (offered.is_revoked() && !stored.is_revoked())
+            || (offered.is_reinstated && !stored.is_reinstated);
+        if stored.revocation.is_some() && !is_stronger {
+            (offered.revocation, offered.is_suspension, offered.is_reinstated) =
+                (None, false, false);
+        }
         offered.cancellation.take_if(|_| stored.cancellation.is_some());
         // Any confirmation excludes the cancellation, and the lock decides which one gets a vote.
         offered.confirmation.take_if(|_| stored.confirmation.is_some());
@@ -75,8 +80,11 @@ impl ExpiryTable {
             Some(stored) => (Arc::unwrap_or_clone(stored.expiry), stored.log_position),
             None => (SlotExpiry::default(), position),
         };
+        let strongest = if new.is_revoked() || old.revocation.is_none() { &new } else { &old };
         let expiry = SlotExpiry {
-            revocation: old.revocation.or(new.revocation),
+            revocation: strongest.revocation,
+            is_suspension: strongest.is_suspension,
+            is_reinstated: old.is_reinstated || new.is_reinstated,
             cancellation: old.cancellation.or(new.cancellation),
             confirmation: old.confirmation.or(new.confirmation),
             revocation_proof: old.revocation_proof.or(new.revocation_proof),
@@ -101,6 +109,7 @@ impl ExpiryTable {
 }
 
 impl LockTable {
+    /// Returns whether the slot has a suspension or a revocation.
     #[inline]
     pub fn is_revoked(&self, accounts: &AccountStore, account: AccountIndex) -> bool {
         accounts.get_annotations(account).has_flag(Flag::HasArchivedSlot)

@@ -49,9 +49,10 @@ fn verify_batch(network: &Network, batch: Arc<ExpiryBatch>) -> ExpiryVerificatio
     if !ExpiryRequest::verify_all(network, requests) {
         return None;
     }
-    let has_invalid_recipient = |index: &usize| match &requests[*index] {
-        ExpiryRequest::Confirmation(request) => request.transfer.transfer.has_invalid_recipient(),
-        ExpiryRequest::Revocation(_) | ExpiryRequest::Cancellation(_) => false,
+    let has_invalid_recipient = |index: &usize| {
+        requests[*index]
+            .get_transfer()
+            .is_some_and(|signed| signed.transfer.has_invalid_recipient())
     };
     let small_order_indexes = (0..requests.len()).filter(has_invalid_recipient).collect();
     let ids = batch.compute_ids(network.get_id());
