@@ -297,11 +297,15 @@ impl GatewayRouter {
         }
     }
 
-    /// Returns whether the router had a certificate from before the transfer with `tag`.
+    /// Returns whether the router had a certificate from before the slot of the submission or preflight with `tag`.
     fn upload_predecessor(&mut self, now: Duration, tag: u64) -> bool {
         let Some(open) = self.operations.get(&tag) else { return false };
-        let Operation::Submit { transfer, .. } = &open.operation else { return false };
-        let Some(certificate) = self.redelivery.take_predecessor(transfer.transfer.get_slot())
+        let slot = match &open.operation {
+            Operation::Submit { transfer, .. } => Some(*transfer.transfer.get_slot()),
+            Operation::Preflight(signed) => signed.preflight.get_private_slot(),
+            _ => None,
+        };
+        let Some(certificate) = slot.and_then(|slot| self.redelivery.take_predecessor(&slot))
         else {
             return false;
         };

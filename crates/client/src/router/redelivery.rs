@@ -1,6 +1,7 @@
 //! A gateway returns a certificate before the validators have it. If it fails in between, they refuse the
 //! sender's next transfer until a relay has completed the slot, after about 5 s. So the router keeps a failed
-//! gateway's last certificates, and uploads one when another gateway reports that sequence gap.
+//! gateway's last certificates, and uploads one when another gateway reports that sequence gap, or a
+//! refusal of the next slot's preflight.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 

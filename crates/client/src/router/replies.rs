@@ -152,6 +152,11 @@ impl GatewayRouter {
                 if open.is_delayed && matches!(reply, Reply::Preflight(_)) {
                     self.reserved_tags.reserve_successor(now, &open.operation, tag);
                 }
+                // A reopened wallet meets the gap in its preflight.
+                if matches!(&reply, Reply::Preflight(proof) if proof.is_refused(self.network.get_committee()))
+                {
+                    self.upload_predecessor(now, tag);
+                }
                 return self.complete_operation(tag, reply);
             }
             _ if !is_awaited => return,

@@ -21,6 +21,7 @@ use quorumpay_protocol::{
     SignedTransfer, Slot, Transfer, ValidatorIndex,
     access::AccessError,
     message::{ReadReply, SlotState},
+    preflight::{Preflight, PreflightAnswer, PreflightBatch, PreflightProof},
     testing::TestNetwork,
 };
 use rand::{Rng, SeedableRng};
@@ -124,6 +125,18 @@ pub struct Model {
     has_input: bool,
     rng: ChaCha8Rng,
     test: TestNetwork,
+}
+
+/// Returns every validator's refusal of the account's predicate.
+fn build_refusal(test: &TestNetwork, preflight: &Preflight) -> PreflightProof {
+    let tree = PreflightBatch(vec![preflight.clone()]).build_tree();
+    let answers = (0..).map(ValidatorIndex).zip(&test.validator_keys).map(|(signer, key)| {
+        let (refused, opening_fee) = ([0].into_iter().collect(), *test.network.get_opening_fee());
+        let body =
+            PreflightAnswer { refused, view: Default::default(), opening_fee, report_root: None };
+        Signed::sign(test.network.get_committee(), signer, key, &tree.get_batch_id(), body)
+    });
+    PreflightProof { leaf: tree.build_leaf(0, 0, preflight), answers: answers.collect() }
 }
 
 pub fn build_network(gateway_count: usize) -> Arc<Network> {
@@ -379,6 +392,9 @@ impl Model {
             Operation::SubmitCertificate(certificate) => {
                 self.uploaded_slots.push(*certificate.transfer.get_slot());
                 (Reply::Acknowledged, false)
+            }
+            Operation::Preflight(signed) if self.lacks_certificates => {
+                (Reply::Preflight(build_refusal(&self.test, &signed.preflight)), false)
             }
             Operation::Propose { .. } => (Reply::Failed(Failure::SequenceNotReached), false),
             Operation::Read { .. } if gateway.fault == Some(Fault::LacksReads) => {

@@ -1,7 +1,11 @@
 //! The upload of a certificate that a failed gateway may not have delivered.
 
 use quorumpay_client::{Operation, RouterEvent};
-use quorumpay_protocol::testing::TestNetwork;
+use quorumpay_protocol::{
+    Amount, Sequence,
+    preflight::{Predicate, Preflight},
+    testing::TestNetwork,
+};
 
 use crate::model::{Fault, Model};
 
@@ -104,4 +108,17 @@ fn gaps_of_many_senders_and_long_transfers_are_closed_together() {
     submit_payments(&mut model, 2);
     model.run_load(0, 200);
     assert_eq!((model.uploaded_slots.len(), model.router.get_open_count()), (SENDER_COUNT, 0));
+}
+
+#[test]
+fn refused_preflight_gets_the_predecessor_of_its_slot_uploaded() {
+    let mut model = certify_predecessor();
+    kill_home_gateway(&mut model);
+    model.lacks_certificates = true;
+    let predicate =
+        Predicate::Unlocked { sequence: Sequence(1), balance: Amount(1), is_exact: false };
+    let preflight = Preflight::for_account([0; 16], TestNetwork::derive_address(0), predicate);
+    model.submit_operation(Operation::Preflight(preflight.into()));
+    model.run_until_idle();
+    assert_eq!(model.uploaded_slots.len(), 1);
 }
