@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Batch, EquivocationProof, SignedTransfer,
-    expiry::{Confirmation, ExpiryRequest, Revocation},
+    expiry::{Confirmation, ExpiryRequest, Revocation, Suspension},
     message::Request,
 };
 use rand::Rng;
@@ -52,6 +52,7 @@ pub fn draw_scripts(environment: &mut Environment, directed_damage: Damage) -> V
             5 => builder.equivocate_at_gateways(),
             6 => builder.submit_invalid_transfers(),
             7 => builder.displace_transfer(),
+            8 if builder.get_random().random() => builder.abandon_suspension(),
             8 => builder.abandon_expiry(),
             9 | 10 => builder.pay_and_cancel(),
             _ => builder.replay_requests(),
@@ -161,6 +162,25 @@ impl Builder<'_> {
         });
         let voters = self.get_random().draw_subset(&honest);
         self.request_votes(DECISION, &voters);
+    }
+
+    /// Certifies a transfer without delivering it, suspends it at the other validators, and vanishes. A voter may then
+    /// lose its disk, and inherit the suspension.
+    fn abandon_suspension(&mut self) {
+        let (transfer, honest) = (self.sign_transfer(0, 0, 1), self.shuffle_honest());
+        let scenario = &self.environment.scenario;
+        let (network_id, key) = (scenario.network.get_id(), &scenario.account_keys[self.account]);
+        let suspension = Suspension::sign(network_id, *transfer.transfer.get_slot(), key);
+        let voters = &honest[..scenario.get_honest_quorum()];
+        self.add_batch(vec![transfer]);
+        self.script.batches.push(ScriptBatch::Expiry(ExpiryRequest::Suspension(suspension)));
+        self.request_votes(TRANSFER, voters);
+        self.push_step(Step::Certify { batch: TRANSFER, validators: Vec::new() });
+        self.request_votes(REVOCATION, &honest);
+        if self.get_random().random() {
+            let fault = Fault::Damage(voters[0], draw_damage(self.get_random()));
+            self.push_step(Step::Inject(fault));
+        }
     }
 
     fn add_expiry(&mut self) {
