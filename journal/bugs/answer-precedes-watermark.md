@@ -19,3 +19,19 @@ The table has the median time in ms of a lookup of a failed payment, in three al
 | Embedded | 100 | 65, 43, 41 | 63, 60, 38 |
 | PostgreSQL | 1 | 2.8, 1.1, 0.9 | 3.6, 3.6, 2.8 |
 | PostgreSQL | 100 | 77, 66, 59 | 72, 64, 47 |
+
+## Repeated lookups
+
+That commit made polling a pending payment three to four times slower than in 0.5.0. An instance now remembers the hashes of up to 400,000 records that it has confirmed. A watermark already covers such a record,
+so its next lookup only checks the counters, without a write. Omitting that check too was rejected: after a failover, a lookup could show `pending` for a payment that was reported as ended.
+
+The table has lookups per second of pending payments on PostgreSQL, in three alternating runs on 8 reserved cores, at a machine load of about 75. "After" is a development build, and the others are release builds.
+Release 0.5.0, which checks nothing, had two runs 45 minutes earlier.
+
+| clients | 0.5.0 | before | after |
+| --- | --- | --- | --- |
+| 1 | 2,903, 2,670 | 812, 818, 702 | 1,909, 1,758, 1,524 |
+| 8 | 14,291, 13,211 | 4,186, 4,611, 4,114 | 10,256, 8,568, 6,658 |
+| 64 | 45,610, 48,577 | 28,027, 28,281, 23,954 | 34,475, 37,897, 27,849 |
+
+The first lookup of each state still commits. Test: `repeated_lookup_writes_nothing_and_still_notices_a_loss`.
