@@ -21,7 +21,7 @@ The first three and the index were rejected on paper.
 
 **Tests.** `payment_waits_for_a_final_credit_whose_certificate_no_validator_has` and the two after it, and `lock_counts_toward_a_max_balance_between_its_two_ages`.
 
-**Cost.** A true refusal takes one more preflight. Anyone can read the sum of an address's late credits, seconds before its balance shows them. Refusals take 25 s if no quorum gives the proof:
+**Cost.** The proof replaces the last read of a true refusal. The first version read once more, and simulator seed 5222, whose state queries took 3 s each, then ran out of time. Anyone can read the sum of an address's late credits, seconds before its balance shows them. Refusals take 25 s if no quorum gives the proof:
 for a withheld account, or while over 65,536 outputs are late. Wallets must upgrade after validators and gateways.
 
 **What remains.** A timeout of at most 1 s still ends with `insufficient_funds`. The proof omits a payer that has equivocated, and a restarted validator omits the locks that it had archived.

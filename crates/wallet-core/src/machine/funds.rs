@@ -94,15 +94,6 @@ impl FundsCheck {
         Some(read_time)
     }
 
-    /// Takes the result of [`WalletMachine::start_credit_check`].
-    pub fn record_bound(&mut self, proven: Option<Predicate>) {
-        let Some(wait) = &mut self.wait else { return };
-        wait.has_late_credit = proven.is_none();
-        if let Some(Predicate::MaxBalance(bound)) = proven {
-            wait.max_balance = Some(bound);
-        }
-    }
-
     /// Returns whether a payment waits for a credit that validators have locked.
     pub fn is_awaiting_late_credit(&self) -> bool {
         self.wait.is_some_and(|wait| wait.has_late_credit && wait.shortfall.is_some())
@@ -178,6 +169,21 @@ impl<S: Store> WalletMachine<S> {
         let queue_ends = self.state.get_queue_ends();
         self.in_flight = Some(InFlight::Preflight { preflight: preflight.clone(), queue_ends });
         Some(Action::Preflight(preflight))
+    }
+
+    /// Takes the result of [`Self::start_credit_check`]. A proven bound replaces the last read of the wait.
+    pub(super) fn handle_credit_check(&mut self, now: Duration, proven: Option<Predicate>) {
+        let Some(wait) = &mut self.funds_check.wait else { return };
+        wait.has_late_credit = proven.is_none();
+        let Some(Predicate::MaxBalance(bound)) = proven else { return };
+        wait.max_balance = Some(bound);
+        if let CreditWait { shortfall: Some(Shortfall { balance, .. }), queue_ends, .. } = *wait
+            && balance == self.state.header.proven_balance
+            && self.state.get_open_transfer().is_none()
+            && !(self.is_checking_copies() || self.state.is_revoked() || self.is_next_slot_used())
+        {
+            self.refuse_unfunded_payments(now, balance, queue_ends);
+        }
     }
 
     /// Stored payments precede provisional ones. But those that `balance` covers wait for one credit only, and then pass

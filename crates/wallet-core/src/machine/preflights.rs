@@ -197,7 +197,7 @@ impl<S: Store> WalletMachine<S> {
             preflight.get_predicate()
         else {
             if preflight.has_max_balance() {
-                self.funds_check.record_bound(verified.predicate);
+                self.handle_credit_check(now, verified.predicate);
             }
             self.retry_reason = None;
             return Ok(());

@@ -174,3 +174,20 @@ fn deadline_before_a_late_credit_is_no_refusal() {
         assert!(is_timeout, "{result:?}");
     });
 }
+
+#[test]
+fn proven_bound_ends_the_wait_without_another_read() {
+    test_both_modes(|mut model, mut machine| {
+        machine.enqueue(&[build_payment("a", 500)]).unwrap();
+        loop {
+            model.now = model.now.max(machine.get_next_timeout().unwrap());
+            let action = machine.poll(model.now).unwrap().action.unwrap();
+            let is_last = matches!(&action, Action::Preflight(each) if each.has_max_balance());
+            machine.handle_result(model.now, model.perform_action(action));
+            if is_last {
+                break;
+            }
+        }
+        assert_eq!(machine.poll(model.now).unwrap().results.len(), 1);
+    });
+}
