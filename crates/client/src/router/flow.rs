@@ -12,8 +12,8 @@ use quorumpay_sansio::{Backoff, BackoffTimer, Budget};
 
 use crate::Operation;
 
-/// Transfers, the preflights around them, display reads, and the other operations.
-pub const CLASS_COUNT: usize = 4;
+/// Transfers, the preflights around them, display reads, preflights of recipients alone, and the other operations.
+pub const CLASS_COUNT: usize = 5;
 pub const TRANSFER_CLASS: usize = 0;
 
 /// A full window admits one resend per interval, so that it can reopen without a result.
@@ -61,10 +61,11 @@ pub fn get_class(operation: &Operation) -> usize {
         Operation::Submit { .. } => TRANSFER_CLASS,
         Operation::Preflight(signed) => match signed.preflight.get_predicate() {
             Some(Predicate::State(_) | Predicate::Report(_)) => 2,
-            _ => 1,
+            Some(_) => 1,
+            None => 3,
         },
         Operation::Read { .. } => 2,
-        _ => 3,
+        _ => 4,
     }
 }
 

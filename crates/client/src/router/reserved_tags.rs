@@ -4,7 +4,7 @@
 //! | operation | tag |
 //! | --- | --- |
 //! | the retry of one that timed out as shed | the same |
-//! | the next transfer of an account whose last was delayed, and its preflight | the one after that transfer's |
+//! | the transfer after a delayed preflight, and an account's step after a delayed transfer | the next |
 
 use std::{
     hash::{BuildHasher, Hasher},
@@ -38,11 +38,7 @@ impl ReservedTags {
     /// Reserves a tag for what follows the result of the delayed `operation` with `tag`. An account makes one transfer
     /// at a time, so its waiting payments would otherwise each cross the whole backlog.
     pub fn reserve_successor(&mut self, now: Duration, operation: &Operation, tag: u64) {
-        let slot = match operation {
-            // A first preflight passes on nothing, because one for recipients alone could not.
-            Operation::Preflight(_) if tag.is_multiple_of(TAG_STEP) => None,
-            _ => operation.get_next_payment_slot(),
-        };
+        let slot = operation.get_next_payment_slot();
         if let Some(slot) = slot.filter(|_| tag % TAG_STEP < TAG_STEP - 1) {
             self.insert_tag(now, hash_slot(slot), tag + 1);
         }

@@ -412,8 +412,12 @@ impl<T: Clone + Send> GatewayMachine<T> {
         let shed_arrival_time = (class.keeps_arrival_order())
             .then(|| self.arrivals.take_arrival_time(now, client, stream_tag, &operation))
             .flatten();
-        let rank =
-            stream_tag.unwrap_or(shed_arrival_time.unwrap_or(arrival_time).as_micros() as u64);
+        let rank = match (stream_tag, &operation) {
+            // It names no sender, so a stream's client could not pass its wait on to the transfer.
+            (Some(_), Operation::Preflight(signed)) if signed.preflight.account.is_none() => 0,
+            (Some(tag), _) => tag,
+            (None, _) => shed_arrival_time.unwrap_or(arrival_time).as_micros() as u64,
+        };
         let position = Position { client, rank, shed_arrival_time };
         for entry in
             self.queues[class as usize].push_item(now, position, (open, operation), cost as usize)
