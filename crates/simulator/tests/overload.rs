@@ -230,10 +230,16 @@ fn all_classes_are_served_while_all_are_overloaded() {
 }
 
 #[test]
+fn payments_keep_their_goodput_beside_a_flood_of_reads() {
+    let ratio = run_floods(Behavior::Down, &[FloodClass::Read], 0.5, 10.0).goodput_ratio;
+    assert!(ratio >= 0.9, "payments keep {ratio} of their goodput");
+}
+
+#[test]
 #[should_panic(expected = "known issue: goodput")]
 fn known_issue_floods_take_the_payments_share_of_a_slow_validator() {
     let ratio = run_floods(Behavior::Down, &FloodClass::ALL, 0.5, 10.0).goodput_ratio;
-    assert!(ratio >= 0.25, "payments keep {ratio} of their goodput");
+    assert!(ratio >= 0.45, "payments keep {ratio} of their goodput");
     assert!(ratio >= 0.9, "known issue: goodput is {ratio}");
 }
 

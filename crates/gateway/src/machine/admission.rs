@@ -10,12 +10,12 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use quorumpay_client::{
     Operation,
-    driver::{Driver, RateWindow, RecordStatistics, TransferClass},
+    driver::{Driver, QUEUEING_ALLOWANCE, RateWindow, RecordStatistics, TransferClass},
 };
 use quorumpay_protocol::{codec, cost::BASE_REQUEST_COST, preflight::Predicate};
 use quorumpay_sansio::Budget;
 
-use super::class_window::{ClassWindow, Release};
+use super::class_window::{CONGESTION_DURATION, ClassWindow, Release};
 
 /// The encoded size of a payment with a short memo.
 pub const PAYMENT_BYTES: usize = 160;
@@ -210,6 +210,8 @@ pub struct Admission {
     /// grows slowly: without a slow start, and with batches that no claimed round trip enlarges
     /// (journal/alternating-liars.md).
     slow_growth_end: Duration,
+    /// Until this time overloaded classes yield to payments, which were late and used most of their window.
+    congestion_end: Duration,
     /// Indexed by [`Class`].
     budgets: [Option<Budget>; Class::ALL.len()],
     windows: [Option<ClassWindow>; Class::ALL.len()],
@@ -220,6 +222,7 @@ impl Admission {
         let budgets = Class::ALL.map(Class::create_budget);
         Self {
             max_window,
+            congestion_end: Duration::ZERO,
             earned_window: RateWindow::default(),
             batch_window: RateWindow::default(),
             slow_growth_end: Duration::ZERO,
@@ -297,6 +300,10 @@ impl Admission {
         }
     }
 
+    pub fn record_shed(&mut self, now: Duration, class: Class) {
+        self.windows[class as usize].iter_mut().for_each(|window| window.record_shed(now));
+    }
+
     pub fn release_window<T: Clone>(
         &mut self,
         now: Duration,
@@ -305,7 +312,12 @@ impl Admission {
         driver: &Driver<T>,
     ) {
         let Some(window) = &mut self.windows[class as usize] else { return };
-        window.release_cost(now, release, class.get_base_latencies(driver));
+        window.release_cost(
+            now,
+            release,
+            class.get_base_latencies(driver),
+            now < self.congestion_end,
+        );
     }
 
     /// Adds `cost` to the budget of restricted clients.
@@ -328,8 +340,17 @@ impl Admission {
         }
     }
 
-    pub fn record_certified(&mut self, now: Duration, record: &RecordStatistics) {
+    pub fn record_certified<T: Clone>(
+        &mut self,
+        now: Duration,
+        record: &RecordStatistics,
+        driver: &Driver<T>,
+    ) {
         let RecordStatistics { byte_count, latency, base_latency, .. } = *record;
+        let used_bytes = driver.get_open_bytes(TransferClass::Regular) + byte_count;
+        if latency > base_latency + QUEUEING_ALLOWANCE && 2 * used_bytes > self.get_window(now) {
+            self.congestion_end = now + CONGESTION_DURATION;
+        }
         self.earned_window.record_completion(now, byte_count, latency, base_latency);
         let base_latency = if now < self.slow_growth_end { Duration::ZERO } else { base_latency };
         self.batch_window.record_completion(now, byte_count, latency, base_latency);

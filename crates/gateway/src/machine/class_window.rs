@@ -16,6 +16,12 @@ const BURST_DURATION: Duration = Duration::from_millis(80);
 /// After this long without a release, an empty window knows nothing about the queue.
 const IDLE_DURATION: Duration = Duration::from_secs(1);
 
+/// The queueing allowance of a class that sheds while payments are late. In a queue that they share, equal allowances
+/// would leave payments only the share of their minimum window.
+const YIELDING_ALLOWANCE: Duration = Duration::from_millis(50);
+/// How long a shed operation or a late payment counts for that.
+pub const CONGESTION_DURATION: Duration = Duration::from_secs(2);
+
 pub struct ClassWindow {
     /// The part of the window that needs no measured rate. Under a lasting overload it would be a standing queue
     /// ahead of payments, so each late operation takes its cost from it, and each prompt one returns that.
@@ -23,6 +29,7 @@ pub struct ClassWindow {
     max_burst_size: usize,
     short_route_burst_size: usize,
     release_time: Duration,
+    overload_end: Duration,
     earned_window: RateWindow,
     open_cost: usize,
     base_latency: Duration,
@@ -45,6 +52,7 @@ impl ClassWindow {
             max_burst_size,
             short_route_burst_size: max_burst_size,
             release_time: Duration::ZERO,
+            overload_end: Duration::ZERO,
             earned_window: RateWindow::default(),
             open_cost: 0,
             base_latency: Duration::ZERO,
@@ -73,6 +81,10 @@ impl ClassWindow {
         self.open_cost += cost;
     }
 
+    pub fn record_shed(&mut self, now: Duration) {
+        self.overload_end = now + CONGESTION_DURATION;
+    }
+
     /// Records that the window is too small for the waiting work.
     pub fn record_limit(&mut self, now: Duration) {
         self.earned_window.record_limit(now);
@@ -85,6 +97,7 @@ impl ClassWindow {
         now: Duration,
         release: Release,
         base_latencies: RangeInclusive<Duration>,
+        are_payments_late: bool,
     ) {
         self.open_cost -= release.cost;
         let (lowest, latest) = base_latencies.into_inner();
@@ -92,7 +105,11 @@ impl ClassWindow {
             self.base_latency = latest;
         }
         let base_latency = self.base_latency.max(lowest).min(MAX_BASE_LATENCY);
-        let burst_size = match release.latency > base_latency + QUEUEING_ALLOWANCE {
+        let is_yielding = are_payments_late && now < self.overload_end;
+        let target_latency =
+            base_latency + if is_yielding { YIELDING_ALLOWANCE } else { QUEUEING_ALLOWANCE };
+        let earned_share = target_latency.div_duration_f64(base_latency + QUEUEING_ALLOWANCE);
+        let burst_size = match release.latency > target_latency {
             true => self.burst_size.saturating_sub(release.cost),
             false => self.burst_size + release.earned_cost,
         };
@@ -100,7 +117,7 @@ impl ClassWindow {
         self.release_time = now;
         self.earned_window.record_completion(
             now,
-            release.earned_cost,
+            (release.earned_cost as f64 * earned_share) as usize,
             release.latency,
             base_latency,
         );

@@ -433,6 +433,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
         (open, operation): QueuedOperation<T>,
         shed_arrival_time: Option<Duration>,
     ) {
+        self.admission.record_shed(now, open.class);
         if open.class.keeps_arrival_order() {
             let time = shed_arrival_time.unwrap_or(open.arrival_time);
             let stream_tag = (self.get_stream_tag)(&open.tag);
@@ -460,7 +461,10 @@ impl<T: Clone + Send> GatewayMachine<T> {
     }
 
     fn account_for_output(&mut self, now: Duration, output: &mut DriverOutput<OpenOperation<T>>) {
-        output.records.iter().for_each(|record| self.admission.record_certified(now, record));
+        output
+            .records
+            .iter()
+            .for_each(|record| self.admission.record_certified(now, record, &self.driver));
         for (class, release) in
             Class::ALL.into_iter().zip(self.releases.collect_releases(now, output))
         {
