@@ -18,6 +18,6 @@ All four facts are one value, `BackupDifferences`, which a store without payment
 
 **Tests.** In `crates/wallet/tests/machine/`: `new_device_number_needs_a_closed_slot_after_another_device_has_paid_and_a_restart`, `backup_makes_no_payment_that_got_an_expiry_time_before_a_reopening`,
 `backup_that_restarts_while_it_completes_a_marker_makes_no_cancelled_payment` and `store_with_a_new_number_makes_no_payment_that_its_copy_has_cancelled`. The model has 577,155 states, and a counterexample without each rule.
-`random_copies.rs` takes the same steps with the real wallet. 2,000 seeds passed, and it keeps 200.
+`random_copies.rs` takes the same steps with the real wallet, beside outages and restores. 10,000 seeds passed, and it keeps 200.
 
 **Cost.** No request for a payment. An opening with stored payments reads one more value. A store of 0.5.0 that is upgraded in the middle of closing a slot blocks its other payments until they are repeated.

@@ -71,7 +71,7 @@ impl<S: Store> WalletMachine<S> {
             true => {
                 (is_signed || self.is_checking_copies())
                     && self.revoker.has_attempts()
-                    && !self.restore.is_stopped()
+                    && self.can_revoke()
             }
             false => self.is_checking_copies(),
         }

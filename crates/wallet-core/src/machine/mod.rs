@@ -473,7 +473,9 @@ impl<S: Store> WalletMachine<S> {
                     || self.iter_next_outputs().next().is_some()
             }
             RestoreState::Running(_) => true,
-            RestoreState::Needed | RestoreState::Unconfirmed { .. } => self.is_checking_copies(),
+            RestoreState::Needed | RestoreState::Unconfirmed { .. } => {
+                self.is_checking_copies() || self.is_revoking()
+            }
         }
     }
 

@@ -109,7 +109,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     pub(super) fn can_check_close_slot(&self) -> bool {
-        !self.restore.is_stopped() && !self.copy_check.is_read_only
+        self.can_revoke() && !self.copy_check.is_read_only
     }
 
     /// Returns whether that check needs only a preflight before it closes the slot. Every validator's lock and

@@ -118,7 +118,13 @@ impl<S: Store> WalletMachine<S> {
 
     /// Returns whether the wallet is closing its next slot, before which it makes no payment.
     pub fn is_revoking(&self) -> bool {
-        self.state.is_revoked() && !self.restore.is_stopped()
+        self.state.is_revoked() && self.can_revoke()
+    }
+
+    /// A revocation conflicts with no transfer, so it need not wait for the validators that a restore has missed.
+    pub(super) fn can_revoke(&self) -> bool {
+        let is_unconfirmed = self.state.is_restore_unconfirmed && !self.state.header.needs_restore;
+        !self.restore.is_stopped() || (is_unconfirmed && self.can_close_slot())
     }
 
     /// Returns whether a newer copy may have cancelled loaded payments by the `certified` transfer of the next slot.

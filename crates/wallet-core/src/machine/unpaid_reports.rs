@@ -108,11 +108,10 @@ impl<S: Store> WalletMachine<S> {
         }
     }
 
-    /// A wallet that waits for a restore can get no evidence, and so relies on the check alone.
+    /// A wallet that waits for a restore and cannot close its slot gets no evidence, and so relies on the check alone.
     pub(super) fn lacks_unpaid_evidence(&self, key: &IdempotencyKey) -> bool {
         let UnpaidReports { unread_epochs, unmarked_epochs, .. } = &self.unpaid_reports;
-        (unread_epochs.contains_key(key) || unmarked_epochs.contains_key(key))
-            && !self.restore.is_stopped()
+        (unread_epochs.contains_key(key) || unmarked_epochs.contains_key(key)) && self.can_revoke()
     }
 
     /// Takes the certified `transfer` of the next slot, before the state does.
@@ -195,11 +194,13 @@ impl<S: Store> WalletMachine<S> {
         if is_transfer_enough
             || self.is_checking_copies()
             || self.is_revoking()
-            || self.restore != RestoreState::NotNeeded
+            || !self.can_revoke()
+            || matches!(self.restore, RestoreState::Running(_))
         {
             return;
         }
-        if needs_marker {
+        // A stopped wallet sends no preflight.
+        if needs_marker || self.restore.is_stopped() {
             self.revoke_next_slot();
         } else if self.in_flight.is_none() {
             self.needs_state_query = true;
@@ -211,7 +212,7 @@ impl<S: Store> WalletMachine<S> {
         self.unpaid_reports.is_waiting()
             && self.get_copy_status() == CopyStatus::Verified
             && self.revoker.has_attempts()
-            && !self.restore.is_stopped()
+            && self.can_revoke()
     }
 
     pub(super) fn can_close_slot(&self) -> bool {

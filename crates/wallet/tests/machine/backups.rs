@@ -96,6 +96,33 @@ fn backup_closes_the_slot_before_it_reports_an_unpaid_payment() {
 }
 
 #[test]
+fn backup_with_an_unconfirmed_restore_cancels_no_payment_that_a_hidden_lock_then_makes() {
+    for has_dispatcher in [false, true] {
+        let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Generated));
+        let mut newer = model.open_default(store.clone());
+        newer.enqueue(&[build_payment("a", 1), build_payment("b", 1)]).unwrap();
+        newer.commit_changes().unwrap();
+        let mut backup = model.open_default(store.copy_contents());
+        let signed = model.sign_payments(&mut newer, &[]);
+        lock_at_last_validator(&mut model, &signed);
+        model.set_down_count(1);
+        backup.request_restore(RestorePolicy::AllValidators);
+        model.run_machine(&mut backup);
+        if has_dispatcher {
+            backup.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
+            let results = model.run_machine(&mut backup);
+            assert!(matches!(results[..], [(_, Err(WalletError::Cancelled(_)))]), "{results:?}");
+        } else {
+            model.cancel_payments(&mut backup, &["a"]).unwrap();
+        }
+        assert!(backup.get_progress().restore.is_stopped());
+        model.set_down_count(0);
+        model.submit_transfer(signed);
+        assert!(model.get_paid_memos().is_empty());
+    }
+}
+
+#[test]
 fn timeout_after_a_preflight_that_missed_a_lock_is_not_reported_as_not_sent() {
     let (mut model, mut backup, _, signed) = open_copies();
     lock_at_last_validator(&mut model, &signed);

@@ -30,7 +30,7 @@ fn run_seed(seed: u64) -> bool {
     machine.enqueue(std::slice::from_ref(&payment)).unwrap();
     machine.commit_changes().unwrap();
     for step_index in 0..STEP_COUNT {
-        let step = random.random_range(0..14);
+        let step = random.random_range(0..18);
         steps.push(step);
         let is_queued = machine.iter_unfinished().any(|each| *each == payment);
         match step {
@@ -54,6 +54,8 @@ fn run_seed(seed: u64) -> bool {
                 let listed = machine.export_unfinished().into_iter().map(|each| each.payment);
                 drop(machine.enqueue(&Vec::from_iter(listed)));
             }
+            11 => model.set_down_count([0, 0, 2, 3][random.random_range(0..4)]),
+            12 if random.random() => machine.request_restore(RestorePolicy::AllValidators),
             _ => {
                 let results = model.run_actions(&mut machine, random.random_range(1..8)).unwrap();
                 // The original keeps its identity, so it learns of no report that needs no marker.
@@ -71,6 +73,8 @@ fn run_seed(seed: u64) -> bool {
         }
         machine.commit_changes().unwrap();
     }
+    model.set_down_count(0);
+    model.apply_certificates();
     if !is_funded {
         model.credit_wallet(100);
     }

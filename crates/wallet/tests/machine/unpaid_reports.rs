@@ -484,3 +484,15 @@ fn known_issue_store_cancels_a_key_that_only_an_unseen_device_holds() {
         "known issue: a device that has never paid leaves no trace"
     );
 }
+
+#[test]
+fn backup_makes_no_payment_that_was_cancelled_after_an_unconfirmed_restore() {
+    let mut model = Model::new(100);
+    let (mut newer, backup) = back_up_request(&mut model, build_request(None));
+    model.set_down_count(1);
+    newer.request_restore(RestorePolicy::AllValidators);
+    model.run_machine(&mut newer);
+    model.cancel_payments(&mut newer, &["a"]).unwrap();
+    model.run_machine(&mut model.open_default(backup));
+    assert_eq!(model.get_paid_memos(), ["earlier"]);
+}
