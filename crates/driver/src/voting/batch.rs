@@ -90,6 +90,7 @@ pub struct OpenBatch {
     record_timer: RetryTimer,
     retry_timer: RetryTimer,
     request_count: usize,
+    has_record: bool,
     is_settled: bool,
     needs_upload_estimate: bool,
 }
@@ -120,6 +121,7 @@ impl OpenBatch {
             record_timer: RetryTimer::new(RECORD_BACKOFF),
             retry_timer: RetryTimer::new(RETRY_BACKOFF),
             request_count: 0,
+            has_record: false,
             is_settled: false,
             needs_upload_estimate: !upload_time.is_zero(),
         };
@@ -150,12 +152,21 @@ impl OpenBatch {
         has_settled
     }
 
-    pub fn is_nearly_decided(&self) -> bool {
+    /// Returns whether its age shows a queue at the validators, and not a dispute about some of its transfers.
+    pub fn is_queued<T>(&self, context: &Context<T>) -> bool {
+        let open_count = match self.has_record {
+            true => self.leaves.get_open_regular_count(),
+            false => self.leaves.get_open_count(),
+        };
+        open_count > self.leaves.get_count() / LEAVES_PER_REMAINDER && !self.has_all_votes(context)
+    }
+
+    fn is_nearly_decided(&self) -> bool {
         self.leaves.get_open_count() <= self.leaves.get_count() / LEAVES_PER_REMAINDER
     }
 
     /// Returns whether a quorum has voted, and every connected validator.
-    pub fn has_all_votes<T>(&self, context: &Context<T>) -> bool {
+    fn has_all_votes<T>(&self, context: &Context<T>) -> bool {
         self.tally.iter_votes().len() >= context.get_quorum()
             && (context.peers.get_connected() - self.tally.get_voters()).is_empty()
     }
@@ -249,12 +260,9 @@ impl OpenBatch {
             self.hints = self.tally.collect_hints(|index| self.leaves.get_state(index).is_open());
             self.remove_refused_transfers(context, results);
             let indexes = self.find_accepted_indexes(context.get_quorum());
-            let open_count = self.leaves.get_open_count();
-            let is_nearly_all =
-                open_count - indexes.len() <= open_count.div_ceil(LEAVES_PER_REMAINDER);
             if indexes.is_empty() {
                 self.needs_evaluation = false;
-            } else if is_nearly_all || self.poll_partial_record(context) {
+            } else if self.has_nearly_all(&indexes) || self.poll_partial_record(context) {
                 // A forged vote is removed, and the others are evaluated again.
                 self.needs_evaluation = !self.certify_transfers(context, indexes, results);
             } else {
@@ -382,6 +390,19 @@ impl OpenBatch {
         });
     }
 
+    /// Returns whether `accepted` has nearly all open transfers. Those of restricted clients do not delay the first record,
+    /// because an equivocator chooses how many validators refuse them.
+    fn has_nearly_all(&self, accepted: &IndexSet) -> bool {
+        let is_nearly_all = |count: usize, open_count: usize| {
+            count > 0 && open_count - count <= open_count.div_ceil(LEAVES_PER_REMAINDER)
+        };
+        let count_regular =
+            || accepted.iter().filter(|index| self.leaves.is_regular(*index)).count();
+        is_nearly_all(accepted.len(), self.leaves.get_open_count())
+            || (!self.has_record
+                && is_nearly_all(count_regular(), self.leaves.get_open_regular_count()))
+    }
+
     /// Returns whether to certify a part of the batch. Byzantine validators that help with a part must not set the rate: the
     /// validator that the rest needs would fall behind with the records, and then stall everything.
     fn poll_partial_record<T>(&mut self, context: &mut Context<T>) -> bool {
@@ -391,10 +412,7 @@ impl OpenBatch {
             has_quorum(hints.refusers) || !has_quorum(hints.find_permanent_refusers())
         };
         // Neither another validator nor a retry would enlarge the batch's first record.
-        if has_all_votes
-            && self.hints.values().all(is_decided)
-            && self.leaves.get_certified().is_empty()
-        {
+        if has_all_votes && self.hints.values().all(is_decided) && !self.has_record {
             return true;
         }
         (has_all_votes || context.timer.poll_deadline(self.round.get_hedge_time()))
@@ -438,6 +456,7 @@ impl OpenBatch {
         }
         self.hints.retain(|index, _| !indexes.contains(*index));
         self.record_timer.stop();
+        self.has_record = true;
         let record = Arc::new(self.leaves.build_record(indexes, votes));
         results.decisions.push(Decision::Certified(record, self.holders));
         true
@@ -521,7 +540,7 @@ impl OpenBatch {
         // waited for its window, that would cost more than a minority of refused transfers does.
         let is_first_request = (validators & self.holders).is_empty()
             && closed_count < leaf_count / 2
-            && self.leaves.get_certified().is_empty();
+            && !self.has_record;
         if is_first_request || closed_count <= leaf_count / LEAVES_PER_REMAINDER {
             self.holders = self.holders | validators;
             return self.request.send_request(context, validators);

@@ -7,7 +7,7 @@ use quorumpay_protocol::{
     VoteList,
 };
 
-use crate::candidate::{Candidate, Charge, OpenBytes};
+use crate::candidate::{Candidate, Charge, OpenBytes, TransferClass};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LeafState {
@@ -34,6 +34,7 @@ pub struct Leaves {
     charges: Vec<Charge>,
     states: Vec<LeafState>,
     open_count: usize,
+    open_regular_count: usize,
     pub tree: BatchTree,
 }
 
@@ -43,7 +44,9 @@ impl Leaves {
             candidates.into_iter().map(|each| (each.id, each.charge, each.transfer)).collect();
         let (tree, batch) = (BatchTree::build(&ids), Arc::new(Batch { transfers }));
         let (states, open_count) = (vec![LeafState::Voting; ids.len()], ids.len());
-        Self { batch, ids, charges, states, open_count, tree }
+        let open_regular_count =
+            charges.iter().filter(|charge| charge.class == TransferClass::Regular).count();
+        Self { batch, ids, charges, states, open_count, open_regular_count, tree }
     }
 
     pub fn get_batch(&self) -> &Arc<Batch> {
@@ -56,6 +59,15 @@ impl Leaves {
 
     pub fn get_open_count(&self) -> usize {
         self.open_count
+    }
+
+    /// Returns the number of open transfers whose clients are not restricted.
+    pub fn get_open_regular_count(&self) -> usize {
+        self.open_regular_count
+    }
+
+    pub fn is_regular(&self, index: usize) -> bool {
+        self.charges[index].class == TransferClass::Regular
     }
 
     pub fn get_state(&self, index: usize) -> LeafState {
@@ -104,6 +116,7 @@ impl Leaves {
             _ => {}
         }
         self.open_count -= usize::from(!state.is_open());
+        self.open_regular_count -= usize::from(!state.is_open() && self.is_regular(index));
     }
 
     pub fn to_candidate(&self, index: usize) -> Candidate {

@@ -204,10 +204,7 @@ impl Voting {
         if !context.is_quorum_connected() || self.is_batch_held {
             return disputes;
         }
-        let queued_batches = self
-            .batches
-            .values()
-            .filter(|batch| !batch.is_nearly_decided() && !batch.has_all_votes(context));
+        let queued_batches = self.batches.values().filter(|batch| batch.is_queued(context));
         let start_times: SmallVec<[_; 2]> =
             queued_batches.map(|batch| batch.start_time).take(2).collect();
         for candidates in self.batcher.poll_batches(context, start_times.into_iter()) {

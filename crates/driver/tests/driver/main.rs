@@ -14,5 +14,6 @@ mod prefixes;
 mod preflights;
 mod proposals;
 mod reads;
+mod restricted;
 mod simulation;
 mod voting;
