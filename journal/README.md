@@ -51,6 +51,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A validator's cost per payment](validator-cost.md)
 - [A validator's threads](validator-threads.md)
 - [One thread owns the state machine](state-thread.md)
+- [Rounds, and one hand-off for a batch](validator-rounds.md)
 - [Prepared batches](prepared-batches.md)
 - [Reads and preflights on workers](reads-on-workers.md)
 - [What the traffic beside payments costs a validator](side-traffic.md)

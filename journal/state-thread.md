@@ -1,5 +1,7 @@
 # One thread owns the state machine
 
+[Other threads now run it too](validator-rounds.md), but none waits for it.
+
 ## Problem
 
 [Gateway threads that take a mutex](validator-cost.md#threads) had the lowest latency on a quiet host. On busy hosts they collapsed. In traces of a prototype's benchmark, a gateway

@@ -90,15 +90,24 @@ impl PrefixedPreflights {
     /// Returns the batch, in which each truncated address is its prefix followed by zeros, and for each of
     /// [`PreflightBatch::list_addresses`] whether it is truncated.
     pub fn decode_batch(&self) -> (PreflightBatch, Vec<bool>) {
+        let mut batch = PreflightBatch(Vec::new());
+        let flags = self.decode_into(&mut batch);
+        (batch, flags)
+    }
+
+    /// Like [`Self::decode_batch`], but overwrites `batch`, whose lists of one recipient keep their allocations.
+    pub fn decode_into(&self, batch: &mut PreflightBatch) -> Vec<bool> {
         let (mut bytes, mut flags, mut index) =
             (&self.bytes[..], vec![false; self.predicate_count], 0);
-        let mut preflights =
-            vec![Preflight::for_recipients([0; 16], Vec::new()); self.preflight_count];
-        for preflight in &mut preflights {
+        batch.0.resize(self.preflight_count, Preflight::for_recipients([0; 16], Vec::new()));
+        for preflight in &mut batch.0 {
+            if preflight.recipients.capacity() > 1 {
+                preflight.recipients = Vec::new();
+            }
             flags[index] = read_preflight(&mut bytes, preflight).expect("each preflight is valid");
             index += preflight.count_predicates();
         }
-        (PreflightBatch(preflights), flags)
+        flags
     }
 
     /// Returns whether any predicate is a [`Predicate::MaxBalance`].
@@ -201,6 +210,9 @@ mod tests {
         let decoded: PrefixedPreflights = codec::decode(&bytes).unwrap();
         preflights[0].account.as_mut().unwrap().0.0[KEY_PREFIX_BYTES..].fill(0);
         let flags = [&[true][..], &[false; 52]].concat();
+        let mut reused =
+            PreflightBatch(Vec::from_iter(preflights.iter().rev().cycle().take(5).cloned()));
+        assert_eq!((decoded.decode_into(&mut reused), &reused.0), (flags.clone(), &preflights));
         assert_eq!(decoded.decode_batch(), (PreflightBatch(preflights), flags));
         assert_eq!(codec::encode(&decoded), bytes);
     }

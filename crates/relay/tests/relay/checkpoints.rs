@@ -3,16 +3,17 @@
 use std::{ops::Range, time::Duration};
 
 use quorumpay_protocol::{
-    AccountState, Incarnation, Record,
+    AccountState, Batch, Incarnation, Record,
     checkpoint::{Checkpoint, CheckpointProgress, Row},
-    message::{Request, Response},
+    message::{Envelope, Request, Response},
     recovery::Phase,
     testing::TestNetwork,
 };
 use quorumpay_testkit::{
-    Role,
+    RequestSource, Role,
     byzantine::{CheckpointMutation, IdListMutation, ResponseMutator},
 };
+use quorumpay_validator::{Action, Effect};
 
 use crate::cluster::{ACCOUNT_COUNT, Cluster};
 
@@ -385,4 +386,31 @@ fn known_issue_more_than_f_wrong_clocks_stop_checkpoints() {
         1,
         "known issue: checkpoints need a quorum of synchronized clocks"
     );
+}
+
+/// Returns the time from the start of a turn until validator 0 holds its checkpoint.
+fn measure_checkpoint_time(has_vote_backlog: bool) -> Duration {
+    let mut cluster = start_cluster(4);
+    run_to_next_interval(&mut cluster);
+    if has_vote_backlog {
+        let batch = Batch { transfers: vec![cluster.test.sign_transfer(1, 0, &[(0, 5)])] };
+        let (node, body) = (&mut cluster.nodes[0], Request::Vote(batch.into()));
+        node.submit_request(RequestSource::new(u64::MAX, Role::Gateway), Envelope { id: 0, body });
+        let (now, validator) = (node.get_time(), &mut node.get_components().validator);
+        while validator.run_step(now) {}
+        // The verification never ends.
+        assert!(matches!(validator.poll_effect(now), Some(Effect::Action(Action::Job(_)))));
+    }
+    let start_time = cluster.now;
+    cluster.wait_until(TURN, |cluster| {
+        let validator = &cluster.nodes[0].get_components().validator;
+        validator.get_ledger().get_checkpoints().get_newest().0 > 0
+    });
+    cluster.now - start_time
+}
+
+#[test]
+fn checkpoint_pauses_for_a_backlog_of_votes_and_still_ends_within_its_turn() {
+    let [usual, delayed] = [false, true].map(measure_checkpoint_time);
+    assert!((usual + TURN / 8..usual + TURN / 3).contains(&delayed), "{usual:?}, {delayed:?}");
 }

@@ -49,7 +49,7 @@ impl Job {
         Self { is_short: self.class == TrafficClass::Gateway && cost < MAX_SHORT_JOB_COST, ..self }
     }
 
-    /// Returns whether it is a listed gateway's job that the thread of the state machine may run itself.
+    /// Returns whether it is a listed gateway's job that their socket thread may run itself.
     pub fn is_short(&self) -> bool {
         self.is_short
     }
@@ -70,10 +70,6 @@ impl Job {
 pub struct Completion(pub(super) TrafficClass, pub(super) JobResult);
 
 impl Completion {
-    pub fn get_class(&self) -> TrafficClass {
-        self.0
-    }
-
     pub fn is_checkpoint_step(&self) -> bool {
         matches!(self.1, JobResult::Checkpoint(_) | JobResult::Download(..))
     }

@@ -1,5 +1,5 @@
-//! The threads that carry out commits. Each takes one commit through both stages of the store, without a
-//! hand-off. On a slow disk, the other thread writes the next frame during the second stage.
+//! Carries out commits. A store thread or a worker takes one commit through both stages of the store, without a
+//! hand-off. On a slow disk, another thread writes the next frame during the second stage.
 
 use std::{
     mem,
@@ -9,16 +9,15 @@ use std::{
 };
 
 use anyhow::Result;
-use flume::{Receiver, Sender};
+use flume::Sender;
 use metrics::{Counter, Histogram, counter, histogram};
 use parking_lot::Mutex;
-use quorumpay_service::set_time_slice;
 use quorumpay_storage::StorageError;
 
 use super::{
     disk_health::{DiskHealth, FILE_CHECK_INTERVAL},
-    input::EventInbox,
     router::Router,
+    shared_state::{Offer, SharedState},
     threads::MAINTENANCE_INTERVAL,
 };
 use crate::{Commit, Event, LedgerStore, SnapshotRequest};
@@ -26,7 +25,7 @@ use crate::{Commit, Event, LedgerStore, SnapshotRequest};
 /// One for each stage.
 pub const COMMITTER_THREAD_COUNT: usize = 2;
 /// The kernel's minimum. A commit wakes its thread five times, and each would wait for a busy core.
-const STORE_TIME_SLICE: Duration = Duration::from_micros(100);
+pub const STORE_TIME_SLICE: Duration = Duration::from_micros(100);
 /// After a faster frame, the next commit waits for the whole of this one. An overlap would save less than this,
 /// and cost more commits.
 const MIN_PIPELINED_FRAME_TIME: Duration = Duration::from_millis(2);
@@ -67,19 +66,27 @@ impl Committer {
         }
     }
 
-    pub fn run_commits(&self, commits: &Receiver<Commit>, inbox: &EventInbox) -> Result<()> {
-        set_time_slice(STORE_TIME_SLICE);
-        for commit in commits {
-            match self.run_commit(commit, inbox) {
+    /// Runs `commit`, and each one that is due when the previous has ended, for as long as `can_continue`.
+    pub fn run_commits(
+        &self,
+        commit: Commit,
+        state: &SharedState,
+        can_continue: impl Fn() -> bool,
+    ) -> Result<()> {
+        let mut next_commit = Some(commit);
+        while let Some(commit) = next_commit {
+            match self.run_commit(commit, state) {
                 // The validator has stopped, and no reply of the commit has left.
-                Err(error) if error.is_disk_full() && inbox.is_closed() => break,
+                Err(error) if error.is_disk_full() && state.inbox.is_closed() => break,
                 result => result?,
             }
+            let offer = Offer { takes_commit: can_continue(), ..Offer::default() };
+            next_commit = state.run_inputs(offer).commit;
         }
         Ok(())
     }
 
-    fn run_commit(&self, commit: Commit, inbox: &EventInbox) -> Result<(), StorageError> {
+    fn run_commit(&self, commit: Commit, state: &SharedState) -> Result<(), StorageError> {
         let Self { store, router, health, .. } = self;
         let (started_at, log_bytes) = (Instant::now(), commit.get_log_bytes());
         let mut has_waited = false;
@@ -88,7 +95,7 @@ impl Committer {
                 tracing::error!(%error, "a commit waits for free space; serving only archives");
             }
             // It is repeated, because the end of the previous commit cancels it.
-            let is_running = inbox.send_event(Event::CommitBlocked);
+            let is_running = state.inbox.send_event(Event::CommitBlocked);
             thread::sleep(MAINTENANCE_INTERVAL);
             is_running
         };
@@ -104,7 +111,8 @@ impl Committer {
             health.watermark.run_work(|| store.check_open_files())?;
         }
         if log_bytes > 0 && started_at.elapsed() >= MIN_PIPELINED_FRAME_TIME {
-            inbox.send_event(Event::Logged);
+            state.queue_event(Event::Logged);
+            state.run_inputs(Offer::default());
         }
         let committed =
             health.watermark.run_work(|| store.finish_commit(logged, wait_for_space))?;
@@ -114,7 +122,7 @@ impl Committer {
         }
         let jobs = router.send_replies(committed.actions);
         // The event precedes the completions of the jobs.
-        inbox.send_event(Event::Committed);
+        state.queue_event(Event::Committed);
         router.start_jobs(jobs);
         if let Some(request) = committed.snapshot {
             health.watermark.run_work(|| self.snapshots.send(request).ok());

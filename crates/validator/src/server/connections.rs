@@ -133,7 +133,7 @@ impl Connections {
             let mut session = Session::new(client, peer_key, pools.clone());
             session.consumer = peer_key.and_then(|key| self.consumers.get(&key).cloned());
             let (runtime, inbox) = match client.client {
-                ClientId::Gateway(index) => (find_thread(index), &inboxes.listed),
+                ClientId::Gateway(index) => (find_thread(index), &inboxes.gateways),
                 _ if role == Role::Relay => (None, &inboxes.listed),
                 _ => (None, &inboxes.unlisted),
             };

@@ -50,6 +50,12 @@ impl Drop for CloseGuard {
     }
 }
 
+impl JobReceiver {
+    pub fn has_idle_worker(&self) -> bool {
+        !self.0.lock().idle_workers.is_empty()
+    }
+}
+
 impl Iterator for JobReceiver {
     type Item = Job;
 

@@ -1,4 +1,4 @@
-//! The validator process. One thread owns the state machine, and all others send it their events.
+//! The validator process. All threads queue their events for the state machine, which one of them runs at a time.
 //!
 //! ```text
 //! connections --requests--> state --jobs--> workers --completions--> state
@@ -15,6 +15,7 @@ mod connections;
 mod delegate_pools;
 mod disk_health;
 mod flood_pacer;
+mod gateway_thread;
 mod input;
 mod job_queue;
 mod listed_gateways;
@@ -26,6 +27,7 @@ mod router;
 mod scrubbing;
 mod senders;
 mod session;
+mod shared_state;
 mod side_budget;
 mod slot_requests;
 mod socket_load;
@@ -33,29 +35,27 @@ mod start_up;
 mod state;
 mod threads;
 mod throttle;
+mod wake_up;
 
-use std::{collections::BTreeSet, path::Path, pin::pin, sync::Arc, thread, time::Instant};
+use std::{collections::BTreeSet, path::Path, pin::pin, sync::Arc, thread};
 
 use anyhow::{Context, Result};
 use quorumpay_service::{
     AdminServer, Readiness, ReloadSignal, abort_on_panic, init_logging, lower_thread_priority,
-    set_time_slice, wait_for_shutdown,
+    wait_for_shutdown,
 };
-use tokio::{
-    runtime::{Builder, Runtime},
-    sync::watch,
-    task::unconstrained,
-};
+use tokio::{runtime::Builder, sync::watch, task::unconstrained};
 
 use self::{
     coalescing::WakeUpCoalescer,
     connections::Connections,
     disk_health::DiskHealth,
+    gateway_thread::GatewayThread,
     input::Input,
     listed_gateways::reload_gateway_keys,
     socket_load::SocketLoad,
     start_up::StartUp,
-    threads::{BACKGROUND_NICENESS, TURN_TIME_SLICE, Threads},
+    threads::{BACKGROUND_NICENESS, Threads},
 };
 use crate::Config;
 
@@ -125,7 +125,7 @@ fn run_server(config: &Config, config_path: Option<&Path>) -> Result<()> {
     // The locks outlive every thread.
     let disk_health =
         Arc::new(DiskHealth::new(locks, components.store.list_superseded_patterns()?));
-    let (threads, state) = Threads::start(
+    let (mut threads, state) = Threads::start(
         components,
         &settings,
         connections.clone(),
@@ -134,26 +134,19 @@ fn run_server(config: &Config, config_path: Option<&Path>) -> Result<()> {
         socket_load.clone(),
     )?;
     let start_gateway_thread = |index| {
-        let (load, idle_load) = (socket_load.clone(), socket_load.clone());
-        let mut builder = Builder::new_multi_thread();
-        builder.on_thread_unpark(move || load.record_wake_up(index, Instant::now()));
-        let (inboxes, interval) = (threads.get_inboxes().clone(), state.pacer.interval.clone());
-        builder.on_thread_park(move || {
-            let busy_time = idle_load.record_idle(index, Instant::now());
-            inboxes.flush_listed_inputs();
-            thread::sleep(interval.get_duration().saturating_sub(busy_time));
-        });
-        start_thread("gateways", builder)
+        let (inbox, state) = (threads.get_inboxes().gateways.clone(), threads.state.clone());
+        GatewayThread { index, inbox, state, socket_load: socket_load.clone() }.start()
     };
     let gateway_threads =
         (0..gateway_thread_count).map(start_gateway_thread).collect::<Result<Vec<_>>>()?;
-    let start_state_thread = || start_thread("state", Builder::new_multi_thread());
-    let state_runtime = (settings.worker_count > 0).then(start_state_thread).transpose()?;
-    if state_runtime.is_some() {
+    let state = if settings.worker_count > 0 {
+        let running = threads.start_state_thread(state)?;
         lower_thread_priority(BACKGROUND_NICENESS);
-    }
-    // A round may write more replies than the task's budget allows.
-    let state = state_runtime.as_ref().unwrap_or(&runtime).spawn(unconstrained(state.run()));
+        runtime.spawn(async move { _ = running.await })
+    } else {
+        // A round may write more replies than the task's budget allows.
+        runtime.spawn(unconstrained(state.run()))
+    };
     let serve = async {
         tokio::select! {
             result = connections.serve(config, gateway_keys, &settings.key, threads.get_inboxes(), &gateway_threads) => result?,
@@ -166,11 +159,4 @@ fn run_server(config: &Config, config_path: Option<&Path>) -> Result<()> {
     let run_state = async { state.await.context("the state machine failed") };
     runtime.block_on(async { tokio::try_join!(serve, run_state) })?;
     Ok(runtime.block_on(runtime.spawn_blocking(|| threads.join()))?)
-}
-
-/// Starts a runtime with one thread, which preempts the workers.
-fn start_thread(name: &str, mut builder: Builder) -> Result<Runtime> {
-    let runtime = builder.worker_threads(1).thread_name(name).enable_all().build()?;
-    runtime.spawn(async { set_time_slice(TURN_TIME_SLICE) });
-    Ok(runtime)
 }

@@ -1,15 +1,9 @@
-//! Paces the listed gateways' requests by the load of the state thread (journal/validator-rounds.md).
+//! Paces the listed gateways' requests by the load of the thread that reads them (journal/validator-rounds.md).
 //!
 //! A **round** starts when a thread reads those gateways' sockets. Its requests share their wake-ups, a verification, a
 //! commit and one write to each gateway. A busy validator starts rounds less often, and passes their jobs to workers.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::time::Duration;
 
 /// The time constant of the average load. It spans many rounds, and ends soon after a pause of the host.
 const AVERAGING_DURATION: Duration = Duration::from_millis(100);
@@ -20,27 +14,16 @@ const PACING_LOADS: (f64, f64) = (0.1, 0.25);
 /// From this load, the wait behind a job costs more than the two wake-ups of a worker.
 const MAX_INLINE_LOAD: f64 = 0.3;
 
-/// The least time from the start of one round to the next. Its clones share the value.
-#[derive(Clone, Default)]
-pub struct RoundInterval(Arc<AtomicU64>);
-
-impl RoundInterval {
-    pub fn get_duration(&self) -> Duration {
-        Duration::from_nanos(self.0.load(Relaxed))
-    }
-}
-
 pub struct RoundPacer {
     update_time: Duration,
-    /// The exponential moving average of the share of the time in which the state thread was not idle. It includes the
+    /// The exponential moving average of the share of the time in which the thread was not idle. It includes the
     /// time for which the kernel or a hypervisor has withheld its core.
     load: f64,
-    pub interval: RoundInterval,
 }
 
 impl RoundPacer {
     pub fn new(now: Duration) -> Self {
-        Self { update_time: now, load: 0.0, interval: RoundInterval::default() }
+        Self { update_time: now, load: 0.0 }
     }
 
     /// Records whether the thread has been busy from the previous call until `now`.
@@ -48,10 +31,13 @@ impl RoundPacer {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.update_time, now));
         let decay = (-elapsed.div_duration_f64(AVERAGING_DURATION)).exp();
         self.load = self.load * decay + f64::from(was_busy) * (1.0 - decay);
+    }
+
+    /// Returns the least time from the start of one round to the next.
+    pub fn get_round_duration(&self) -> Duration {
         let (min_load, max_load) = PACING_LOADS;
         let fraction = ((self.load - min_load) / (max_load - min_load)).clamp(0.0, 1.0);
-        let duration = MAX_ROUND_DURATION.mul_f64(fraction);
-        self.interval.0.store(duration.as_nanos() as u64, Relaxed);
+        MAX_ROUND_DURATION.mul_f64(fraction)
     }
 
     /// Returns whether the thread has the time to run a short job itself.
@@ -76,7 +62,7 @@ mod tests {
                 now += Duration::from_millis(1);
                 pacer.record_time(now, false);
             }
-            let round_ms = pacer.interval.get_duration().as_millis();
+            let round_ms = pacer.get_round_duration().as_millis();
             assert_eq!((round_ms, pacer.can_run_job()), expected, "busy_us = {busy_us}");
         }
     }

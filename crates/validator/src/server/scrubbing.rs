@@ -9,7 +9,7 @@ use flume::{Receiver, RecvTimeoutError};
 use metrics::{Counter, counter};
 use quorumpay_service::lower_thread_priority;
 
-use super::input::EventInbox;
+use super::{input::EventInbox, side_budget::SideBudget};
 use crate::{Event, ScrubHost, Scrubber, Stopped};
 
 /// A twelfth of a slow disk's bandwidth: 1.4 TB a day, which is three times the growth at the peak.
@@ -20,10 +20,13 @@ const STEP_BYTES: usize = 256 << 10;
 const MIN_READ_BYTES: usize = 1024;
 /// The time between two checks for a failed read, while no pass runs.
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+/// Divides the rate while the listed gateways' votes queue.
+const BACKLOG_DIVISOR: u32 = 8;
 const NICENESS: i32 = 10;
 
 struct ScrubThread<'a> {
     inbox: &'a EventInbox,
+    budget: &'a SideBudget,
     /// Disconnects when the validator stops.
     running: &'a Receiver<Infallible>,
     unpaced_bytes: usize,
@@ -47,7 +50,8 @@ impl ScrubHost for ScrubThread<'_> {
             return Ok(());
         }
         let seconds = std::mem::take(&mut self.unpaced_bytes) as f64 / BYTES_PER_SECOND;
-        self.wait_for(Duration::from_secs_f64(seconds))
+        let divisor = if self.budget.should_slow_background_work() { BACKLOG_DIVISOR } else { 1 };
+        self.wait_for(Duration::from_secs_f64(seconds) * divisor)
     }
 
     fn request_snapshot(&mut self) {
@@ -61,11 +65,12 @@ pub fn run_scrub(
     interval: Duration,
     running: &Receiver<Infallible>,
     inbox: &EventInbox,
+    budget: &SideBudget,
 ) -> Result<Infallible, Stopped> {
     lower_thread_priority(NICENESS);
     counter!("quorumpay_validator_repairs_total").increment(0);
     let read_bytes = counter!("quorumpay_validator_scrubbed_bytes_total");
-    let mut thread = ScrubThread { inbox, running, unpaced_bytes: 0, read_bytes };
+    let mut thread = ScrubThread { inbox, budget, running, unpaced_bytes: 0, read_bytes };
     loop {
         scrubber.run_pass(&mut thread)?;
         let end_time = Instant::now();

@@ -176,6 +176,12 @@ impl SideBudget {
         self.classes[class as usize].is_limited.load(Relaxed)
     }
 
+    /// Returns whether snapshots and the scrub yield to a backlog of votes. A catch-up changes the accounts faster than
+    /// a slowed snapshot would write them.
+    pub fn should_slow_background_work(&self) -> bool {
+        self.is_limited(SideClass::Relay)
+    }
+
     /// Has no effect unless `class` is limited.
     pub fn charge_time(&self, class: SideClass, cpu_time: Duration) {
         if self.is_limited(class) {

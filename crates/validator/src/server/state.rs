@@ -1,4 +1,4 @@
-//! The task that owns the state machine. No other thread waits for it.
+//! The state machine with its queues, and the task that runs it on a validator without workers.
 
 use std::{
     collections::VecDeque,
@@ -19,7 +19,7 @@ use super::{
     side_budget::SideClass,
     socket_load::SocketLoad,
 };
-use crate::{Commit, Effect, Event, Job, Load, TrafficClass, Validator};
+use crate::{Commit, Effect, Event, Job, TrafficClass, Validator};
 
 /// Jobs, replies and the commit are released after this time, even if more steps are ready.
 const MAX_TURN_DURATION: Duration = Duration::from_micros(300);
@@ -35,92 +35,108 @@ pub struct StateTask {
     pub chunks: Sender<Option<Vec<u8>>>,
     pub status_reporter: StatusReporter,
     pub socket_load: Arc<SocketLoad>,
-    /// Whether it shares its thread with the connections, and verifies the listed gateways' batches.
-    pub is_single_threaded: bool,
     pub clock: Clock,
-    pub pacer: RoundPacer,
-    /// When a single thread reads its sockets again.
-    pub round_end_time: Duration,
+    pub load: LoadState,
     /// Set by [`Input::Stop`].
     pub stop_deadline: Option<Duration>,
 }
 
+/// What the limits of side traffic follow.
+#[derive(Default)]
+pub struct LoadState {
+    backlog_history: BacklogHistory,
+    usage: UsageMeter,
+    is_catching_up: bool,
+}
+
 impl StateTask {
-    /// Runs until [`Input::Stop`], and then until the admitted requests are answered.
+    /// Runs beside the connections until [`Input::Stop`], and then until the admitted requests are answered. Within a
+    /// round it lets no other task run, so the sockets and the timers wait for the round's end.
     pub async fn run(mut self) {
         let (mut first_input, mut own_jobs) = (None, VecDeque::new());
-        let (mut backlog_history, mut usage) = (BacklogHistory::default(), UsageMeter::default());
+        let (mut pacer, mut end_time) = (RoundPacer::new(self.clock.now()), Duration::ZERO);
         loop {
-            self.run_turn(first_input.take());
-            let mut jobs = self.release_effects();
-            let is_own_job = |job: &mut Job| match self.is_single_threaded {
-                true => job.get_class() == TrafficClass::Gateway,
-                false => job.is_short() && self.pacer.can_run_job(),
-            };
-            own_jobs.extend(jobs.extract_if(.., is_own_job));
+            let (mut jobs, commit) = self.run_turn(first_input.take());
+            self.start_commit(commit);
+            own_jobs.extend(jobs.extract_if(.., |job| job.get_class() == TrafficClass::Gateway));
             self.router.start_jobs(jobs);
-
-            let now = self.clock.now();
-            self.pacer.record_time(now, true);
-            let mut load = self.validator.get_load(now);
-            let has_backlog = load.has_vote_backlog || self.socket_load.has_backlog(Instant::now());
-            load.has_vote_backlog = backlog_history.record_backlog(now, has_backlog);
-            let budget = &self.router.connections.side_budget;
-            budget.set_load(load);
-            if let Some(core_count) = usage.poll_core_count(now, read_process_cpu_time) {
-                budget.set_core_count(core_count);
-            }
-            self.status_reporter.report_if_due(now, &self.validator);
-            if self.stop_deadline.is_some_and(|time| self.validator.is_idle() || now >= time) {
+            if self.is_finished() {
                 return;
             }
-            first_input = self.wait_for_work(now, !own_jobs.is_empty(), load).await;
+            let mut now = self.clock.now();
+            pacer.record_time(now, true);
+            self.inputs.signal.watch_inputs(self.can_delay_inputs());
+            if now < end_time && own_jobs.is_empty() && !self.has_work(now) {
+                self.inputs.signal.limit_wait(self.clock.to_instant(end_time).into());
+                self.inputs.signal.wait_for_deadline();
+                now = self.clock.now();
+                pacer.record_time(now, false);
+            }
+            if now >= end_time {
+                if own_jobs.is_empty() && !self.has_work(now) {
+                    let wake_time = self.clock.to_instant(self.validator.get_next_timeout());
+                    tokio::select! {
+                        input = self.inputs.receive_input() => first_input = input,
+                        () = sleep_until(wake_time) => {}
+                    }
+                    now = self.clock.now();
+                    pacer.record_time(now, false);
+                } else {
+                    yield_now().await;
+                }
+                end_time = now + pacer.get_round_duration();
+            }
             if let Some(job) = own_jobs.pop_front() {
                 first_input = Some(Input::Event(Event::Completed(job.run())));
             }
         }
     }
 
-    /// Returns once there is work, with the input that has ended a wait without a round. Within a round, requests and
-    /// timers wait for its end or for an urgent event, and a single thread runs no other task.
-    async fn wait_for_work(
-        &mut self,
-        mut now: Duration,
-        has_own_job: bool,
-        load: Load,
-    ) -> Option<Input> {
-        let wake_time = if has_own_job { now } else { self.validator.get_next_timeout() };
-        let end_time = match self.is_single_threaded {
-            true => self.round_end_time,
-            false => now + self.pacer.interval.get_duration(),
-        };
-        if self.inputs.is_empty() && now < wake_time.min(end_time) {
-            // These proceed in steps, each of which would otherwise take a round.
-            let is_any_event_urgent = load.is_catching_up || self.validator.is_installing();
-            self.inputs.block_until(self.clock.to_instant(end_time).into(), is_any_event_urgent);
-            now = self.clock.now();
-            self.pacer.record_time(now, false);
+    /// Handles inputs and steps, and sends the replies. Returns the new jobs, and the commit if one is due.
+    pub fn run_turn(&mut self, first_input: Option<Input>) -> (Vec<Job>, Option<Commit>) {
+        self.run_steps(first_input);
+        let effects = self.release_effects();
+        self.report_load();
+        effects
+    }
+
+    /// Passes `commit` to a store thread.
+    pub fn start_commit(&self, commit: Option<Commit>) {
+        if let Some(commit) = commit {
+            self.commits.send(commit).ok();
         }
-        if now < end_time {
-            return None;
+    }
+
+    pub fn has_work(&self, now: Duration) -> bool {
+        !self.inputs.is_empty() || now >= self.validator.get_next_timeout()
+    }
+
+    /// A catch-up and an installation proceed in steps, each of which would otherwise take a round.
+    pub fn can_delay_inputs(&self) -> bool {
+        !self.load.is_catching_up && !self.validator.is_installing()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.stop_deadline.is_some_and(|time| self.validator.is_idle() || self.clock.now() >= time)
+    }
+
+    fn report_load(&mut self) {
+        let LoadState { backlog_history, usage, is_catching_up } = &mut self.load;
+        let now = self.clock.now();
+        let mut load = self.validator.get_load(now);
+        *is_catching_up = load.is_catching_up;
+        let has_backlog = load.has_vote_backlog || self.socket_load.has_backlog(Instant::now());
+        load.has_vote_backlog = backlog_history.record_backlog(now, has_backlog);
+        let budget = &self.router.connections.side_budget;
+        budget.set_load(load);
+        if let Some(core_count) = usage.poll_core_count(now, read_process_cpu_time) {
+            budget.set_core_count(core_count);
         }
-        let mut input = None;
-        if self.inputs.is_empty() && now < wake_time {
-            tokio::select! {
-                received = self.inputs.receive_input() => input = received,
-                () = sleep_until(self.clock.to_instant(wake_time)) => {}
-            }
-            now = self.clock.now();
-            self.pacer.record_time(now, false);
-        } else {
-            yield_now().await;
-        }
-        self.round_end_time = now + self.pacer.interval.get_duration();
-        input
+        self.status_reporter.report_if_due(now, &self.validator);
     }
 
     /// Alternates inputs and steps, until there are none or [`MAX_TURN_DURATION`] has passed.
-    fn run_turn(&mut self, mut first_input: Option<Input>) {
+    fn run_steps(&mut self, mut first_input: Option<Input>) {
         let mut now = self.clock.now();
         let end_time = now + MAX_TURN_DURATION;
         self.validator.set_unix_time(read_unix_time());
@@ -169,8 +185,8 @@ impl StateTask {
         }
     }
 
-    /// Sends the replies, starts the commit that is due, and returns the jobs.
-    fn release_effects(&mut self) -> Vec<Job> {
+    /// The replies leave before the commit starts, whose replies to reads must not overtake them.
+    fn release_effects(&mut self) -> (Vec<Job>, Option<Commit>) {
         let (now, mut actions, mut commit) = (self.clock.now(), Vec::new(), None);
         while let Some(effect) = self.validator.poll_effect(now) {
             match effect {
@@ -178,11 +194,6 @@ impl StateTask {
                 Effect::Commit(due) => commit = Some(due),
             }
         }
-        // The commit's replies to reads must not overtake those of the previous one.
-        let jobs = self.router.send_replies(actions);
-        if let Some(commit) = commit {
-            self.commits.send(commit).ok();
-        }
-        jobs
+        (self.router.send_replies(actions), commit)
     }
 }

@@ -2,28 +2,31 @@
 
 use std::{
     convert::Infallible,
-    sync::Arc,
+    sync::{Arc, Weak},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
 use flume::{Receiver, RecvTimeoutError, Sender, bounded};
-use quorumpay_service::{Clock, Readiness, lower_thread_priority, read_thread_cpu_time};
+use quorumpay_service::{
+    Clock, Readiness, lower_thread_priority, read_thread_cpu_time, set_time_slice,
+};
+use tokio::sync::oneshot;
 
 use super::{
-    committer::{COMMITTER_THREAD_COUNT, Committer},
+    committer::{COMMITTER_THREAD_COUNT, Committer, STORE_TIME_SLICE},
     connections::Connections,
     disk_health::{DiskHealth, FILE_CHECK_INTERVAL},
     input::{EventInbox, Inboxes, Input, create_queues},
     job_queue::{JobReceiver, create_job_queue},
     monitoring::StatusReporter,
-    rounds::RoundPacer,
     router::Router,
     scrubbing::run_scrub,
+    shared_state::{Offer, SharedState},
     side_budget::{SideBudget, SideClass},
     socket_load::SocketLoad,
-    state::StateTask,
+    state::{LoadState, StateTask},
 };
 use crate::{
     Event, Maintenance, Settings, SnapshotRequest, Stopped, TrafficClass, ValidatorComponents,
@@ -44,9 +47,12 @@ const SNAPSHOT_BYTES_PER_SECOND: f64 = 32e6;
 /// A chunk also holds the accounts that changed during the pause before it. Catch-up changes them
 /// faster than the rate above, so without this bound each chunk would be larger than the last.
 const MAX_SNAPSHOT_PAUSE: Duration = Duration::from_millis(12);
+/// The pause while the listed gateways' votes queue. The accounts that change in it at the peak fill half of a step.
+const BACKLOG_SNAPSHOT_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct Threads {
     inboxes: Inboxes,
+    pub state: Arc<SharedState>,
     handles: Vec<JoinHandle<()>>,
     /// Dropping it stops the scrub.
     running: Sender<Infallible>,
@@ -64,9 +70,12 @@ impl Threads {
     ) -> Result<(Self, StateTask)> {
         let (inboxes, inputs) = create_queues();
         let ((running, running_receiver), scrub_interval) = (bounded(0), settings.scrub_interval);
-        let mut threads = Self { inboxes, handles: Vec::new(), running };
+        let state = Arc::new(SharedState::new(inboxes.events.clone()));
+        let mut threads = Self { inboxes, state, handles: Vec::new(), running };
+        let budget = connections.side_budget.clone();
         threads.spawn("scrub", move |inbox| {
-            let Err(Stopped) = run_scrub(scrubber, scrub_interval, &running_receiver, inbox);
+            let Err(Stopped) =
+                run_scrub(scrubber, scrub_interval, &running_receiver, inbox, &budget);
             Ok(())
         })?;
         let (pools, job_queues): (_, Vec<_>) =
@@ -74,24 +83,40 @@ impl Threads {
         let router = Router { connections, pools };
         let ((commits, commit_receiver), (snapshot_sender, snapshots)) = (bounded(1), bounded(1));
         let (chunks, chunk_receiver) = bounded(1);
+        let committer =
+            Arc::new(Committer::new(store, router.clone(), snapshot_sender, disk_health.clone()));
         for (class, jobs) in TrafficClass::ALL.into_iter().zip(job_queues) {
             let name = format!("{class:?}-worker").to_lowercase();
             for _ in 0..settings.get_worker_count(class).max(1) {
                 let (jobs, budget) = (jobs.clone(), router.connections.side_budget.clone());
-                threads.spawn(&name, move |inbox| run_worker(class, jobs, &budget, inbox))?;
+                // The committer keeps the job queues open.
+                let (committer, state) = (Arc::downgrade(&committer), threads.state.clone());
+                threads.spawn(&name, move |inbox| match class {
+                    TrafficClass::Gateway => run_gateway_worker(jobs, &committer, &state),
+                    _ => run_worker(class, jobs, &budget, inbox),
+                })?;
             }
         }
-        let committer =
-            Arc::new(Committer::new(store, router.clone(), snapshot_sender, disk_health.clone()));
-        let maintenance_health = disk_health.clone();
+        let (maintenance_health, budget) =
+            (disk_health.clone(), router.connections.side_budget.clone());
         threads.spawn("maintenance", move |inbox| {
-            run_maintenance(maintenance, &snapshots, &chunk_receiver, inbox, &maintenance_health)
+            run_maintenance(
+                maintenance,
+                &snapshots,
+                &chunk_receiver,
+                inbox,
+                &maintenance_health,
+                &budget,
+            )
         })?;
         for _ in 0..COMMITTER_THREAD_COUNT {
             let (committer, commits) = (committer.clone(), commit_receiver.clone());
-            threads.spawn("store", move |inbox| committer.run_commits(&commits, inbox))?;
+            let state = threads.state.clone();
+            threads.spawn("store", move |_| {
+                set_time_slice(STORE_TIME_SLICE);
+                commits.iter().try_for_each(|commit| committer.run_commits(commit, &state, || true))
+            })?;
         }
-        let clock = Clock::new();
         let state = StateTask {
             validator,
             inputs,
@@ -100,10 +125,8 @@ impl Threads {
             chunks,
             status_reporter: StatusReporter::new(readiness, disk_health),
             socket_load,
-            is_single_threaded: settings.worker_count == 0,
-            clock,
-            pacer: RoundPacer::new(clock.now()),
-            round_end_time: Duration::ZERO,
+            clock: Clock::new(),
+            load: LoadState::default(),
             stop_deadline: None,
         };
         Ok((threads, state))
@@ -126,6 +149,18 @@ impl Threads {
         Ok(())
     }
 
+    /// Starts the state thread, which shares `task` with the threads of the payments. The receiver fails when it ends.
+    pub fn start_state_thread(&mut self, task: StateTask) -> Result<oneshot::Receiver<Infallible>> {
+        let (state, (running, receiver)) = (self.state.clone(), oneshot::channel());
+        self.spawn("state", move |_| {
+            set_time_slice(TURN_TIME_SLICE);
+            state.run_task(task);
+            drop(running);
+            Ok(())
+        })?;
+        Ok(receiver)
+    }
+
     pub fn get_inboxes(&self) -> &Inboxes {
         &self.inboxes
     }
@@ -135,6 +170,26 @@ impl Threads {
         drop(self.running);
         self.handles.into_iter().for_each(|handle| drop(handle.join()));
     }
+}
+
+/// Takes a verified batch through its locks and, while another worker is left for the next job, its commit.
+fn run_gateway_worker(
+    mut jobs: JobReceiver,
+    committer: &Weak<Committer>,
+    state: &SharedState,
+) -> Result<()> {
+    while let Some(job) = jobs.next() {
+        state.queue_event(Event::Completed(job.run()));
+        let committer = committer.upgrade().filter(|_| jobs.has_idle_worker());
+        let offer = Offer { takes_commit: committer.is_some(), ..Offer::default() };
+        if let Some((commit, committer)) = state.run_inputs(offer).commit.zip(committer) {
+            set_time_slice(STORE_TIME_SLICE);
+            committer.run_commits(commit, state, || jobs.has_idle_worker())?;
+            // This selects the kernel's default.
+            set_time_slice(Duration::ZERO);
+        }
+    }
+    Ok(())
 }
 
 fn run_worker(
@@ -174,6 +229,7 @@ fn run_maintenance(
     chunks: &Receiver<Option<Vec<u8>>>,
     inbox: &EventInbox,
     health: &DiskHealth,
+    budget: &SideBudget,
 ) -> Result<()> {
     let (mut is_snapshot_running, mut check_time) = (false, Instant::now());
     let timer = &health.maintenance;
@@ -203,9 +259,12 @@ fn run_maintenance(
                 continue;
             }
             let seconds = chunk.map_or(0.0, |chunk| chunk.len() as f64 / SNAPSHOT_BYTES_PER_SECOND);
-            thread::sleep(
-                Duration::from_secs_f64(seconds).clamp(MAINTENANCE_PAUSE, MAX_SNAPSHOT_PAUSE),
-            );
+            thread::sleep(match budget.should_slow_background_work() {
+                true => BACKLOG_SNAPSHOT_PAUSE,
+                false => {
+                    Duration::from_secs_f64(seconds).clamp(MAINTENANCE_PAUSE, MAX_SNAPSHOT_PAUSE)
+                }
+            });
             continue;
         }
         match snapshots.recv_timeout(if has_segment_work {

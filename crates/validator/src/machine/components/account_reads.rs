@@ -4,7 +4,7 @@
 //! reply waits for the commit of the changes that exist when its job ends. The state machine repeats the rare
 //! read whose reply is outdated by then.
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use quorumpay_ledger::{AccountView, SharedAccountFinder};
 use quorumpay_protocol::{
@@ -27,6 +27,8 @@ use crate::machine::{
 /// The admission cost at which a job of side traffic takes no further read: 2,000 addresses or 32 signatures, which take
 /// under a millisecond.
 const TARGET_JOB_COST: usize = 64 << 10;
+/// From this age, a listed gateway's read no longer waits for further ones.
+const MAX_STAGING_DELAY: Duration = Duration::from_millis(10);
 
 type Evaluation = Box<dyn Fn(&mut ReadState) -> Result<Response, Rejection> + Send>;
 
@@ -134,7 +136,8 @@ impl AccountReads {
                 TrafficClass::Gateway => (MAX_SHORT_JOB_COST, has_gateway_task),
                 _ => (TARGET_JOB_COST, false),
             };
-            while !staged.is_empty() {
+            while let Some(oldest) = staged.front() {
+                let is_young = context.now < oldest.permit.stage_started_at + MAX_STAGING_DELAY;
                 let (mut read_count, mut cost) = (0, 0);
                 while cost < target_cost
                     && let Some(read) = staged.get(read_count)
@@ -142,7 +145,7 @@ impl AccountReads {
                     cost += read.permit.cost;
                     read_count += 1;
                 }
-                if can_wait && cost < target_cost {
+                if can_wait && is_young && cost < target_cost {
                     break;
                 }
                 let reads = Vec::from_iter(staged.drain(..read_count));

@@ -1,5 +1,7 @@
 //! The answer to a batch of preflights.
 
+use std::cell::RefCell;
+
 use quorumpay_ledger::{AccountView, LateCredits};
 use quorumpay_protocol::{
     Hash,
@@ -29,15 +31,21 @@ pub(crate) fn answer_prefixed_preflights(
     prefixed: &PrefixedPreflights,
     late_credits: Option<&LateCredits>,
 ) -> Result<Response, Rejection> {
-    let (mut batch, is_truncated) = prefixed.decode_batch();
-    let mut addresses = batch.list_addresses();
-    let views = state.resolve_accounts(&mut addresses, &is_truncated);
-    batch.replace_accounts(&addresses);
-    let batch_id = batch.compute_id();
-    if batch_id != prefixed.batch_id {
-        return Err(Rejection::UnresolvedPrefix);
+    thread_local! {
+        /// It saves an allocation for each preflight with a recipient, and holds under 1 MB.
+        static BATCH: RefCell<PreflightBatch> = const { RefCell::new(PreflightBatch(Vec::new())) };
     }
-    Ok(sign_answer(state, role, &batch, &batch_id, views, late_credits))
+    BATCH.with_borrow_mut(|batch| {
+        let is_truncated = prefixed.decode_into(batch);
+        let mut addresses = batch.list_addresses();
+        let views = state.resolve_accounts(&mut addresses, &is_truncated);
+        batch.replace_accounts(&addresses);
+        let batch_id = batch.compute_id();
+        if batch_id != prefixed.batch_id {
+            return Err(Rejection::UnresolvedPrefix);
+        }
+        Ok(sign_answer(state, role, batch, &batch_id, views, late_credits))
+    })
 }
 
 /// A client that may not read locks finds every slot locked. A listed gateway has checked the signature of

@@ -20,6 +20,12 @@ use crate::machine::work::{
 const COPY_INTERVAL: Duration = Duration::from_micros(500);
 /// The time between two comparisons of the own transfer count with the cut's.
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long the computation pauses each time that it finds the listed gateways' votes queued. Steps are 8 ms apart, so
+/// it mostly rests on a validator that has such a backlog for a tenth of the time.
+const BACKLOG_PAUSE: Duration = Duration::from_millis(100);
+/// All pauses together take at most this fraction of the turn, in which a slow validator needs up to two thirds. A
+/// quorum may need its signature, and a failed turn makes every validator repeat the computation.
+const PAUSE_DIVISOR: u32 = 4;
 
 enum Stage {
     AwaitingCut(Box<CutState>),
@@ -39,13 +45,21 @@ pub(super) struct Attempt {
     transfer_count: Option<u64>,
     /// When the next step is due, or when the running one started.
     step_time: Duration,
+    remaining_pause: Duration,
 }
 
 impl Attempt {
     /// Takes the present state of `ledger` as the base.
     pub fn new(turn: Turn, ledger: &Ledger) -> Self {
         let stage = Stage::AwaitingCut(CutState::new(ledger).into());
-        Self { turn, skipped_count: 0, stage, transfer_count: None, step_time: Duration::ZERO }
+        Self {
+            turn,
+            skipped_count: 0,
+            stage,
+            transfer_count: None,
+            step_time: Duration::ZERO,
+            remaining_pause: (turn.end - turn.start) / PAUSE_DIVISOR,
+        }
     }
 
     pub fn get_transfer_count(&self) -> Option<u64> {
@@ -101,6 +115,13 @@ impl Attempt {
             (stage, _) => stage,
         };
         Ok(())
+    }
+
+    /// Postpones the step that is due, and returns false if the turn has no time left for that.
+    pub fn try_pause(&mut self, now: Duration) -> bool {
+        let Some(remaining) = self.remaining_pause.checked_sub(BACKLOG_PAUSE) else { return false };
+        (self.remaining_pause, self.step_time) = (remaining, now + BACKLOG_PAUSE);
+        true
     }
 
     /// Copies a page, or returns the builder for a job that ends in [`Self::handle_progress`].

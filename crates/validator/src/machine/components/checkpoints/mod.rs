@@ -96,10 +96,14 @@ impl CheckpointSigner {
             PruningWait::None => self.min_free_bytes,
             _ => self.min_free_bytes / RESERVE_DIVISOR,
         };
+        // Payments come first, unless they need the space that the checkpoint frees.
+        let should_pause = context.outbox.admission.has_vote_backlog(context.now)
+            && availability.pruning_wait == PruningWait::None;
         if context.now >= self.step_time {
             self.follow_schedule(context, availability);
             self.support_slow_downloads(context, availability);
         } else if let Some(attempt) = &mut self.attempt
+            && !(should_pause && attempt.try_pause(context.now))
             && let Some(builder) =
                 attempt.run_step(context.now, &context.ledger, &self.archives, min_free_bytes)
         {
