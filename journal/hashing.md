@@ -34,8 +34,9 @@ per message, including padding and allocation.
 Alternating with Commonware at count 1024 (loaded machine), ours took 26 against 23 ns for 41 bytes, and 50 against 39 ns for
 65 bytes. On a quiet EPYC without AVX-512 IFMA ours took 38 and 77 ns, against 61 and 104 ns.
 
-The `avx2` backend hashes like `portable`. Interleaving the SHA extensions could save an estimated 15 ns per block, about 1% of
-what a signature costs on such a CPU, so it was not built.
+The `avx2` backend interleaves two messages with the SHA extensions. That was first rejected, at an estimated 1% of a signature. But with preflights a payment has 13 blocks,
+and on separate machines without IFMA they took 6% of a validator's CPU time. For messages of two blocks, a block takes 20, 20, 22, 30 and 32 ns against 52, 60, 61, 57 and 53
+with `sha2`, in alternating runs on a saturated Zen 4. The gain of a whole validator was not measured.
 
 ## Roofline
 

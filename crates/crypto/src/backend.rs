@@ -9,7 +9,7 @@ use std::time::Duration;
 pub enum Backend {
     /// `ed25519-zebra` and `sha2`, which use AVX2 and the SHA extensions where the CPU has them.
     Portable,
-    /// Eight-lane verification with AVX2 or AVX-512 IFMA; with the latter, sixteen-lane hashing.
+    /// Eight-lane verification with AVX2 or AVX-512 IFMA; hashing in pairs or, with the latter, in sixteen lanes.
     #[cfg(target_arch = "x86_64")]
     Simd(quorumpay_ed25519_simd::Kernel),
 }

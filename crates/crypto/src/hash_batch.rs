@@ -127,7 +127,17 @@ impl<const BLOCK_COUNT: usize> Queue<BLOCK_COUNT> {
                 digest_indices.iter().zip(&lanes).for_each(|(&index, lane)| digests[index] = *lane);
             }
             _ => {
-                for (&index, message) in digest_indices.iter().zip(&self.messages) {
+                let mut entries = digest_indices.iter().zip(&self.messages);
+                #[cfg(target_arch = "x86_64")]
+                if let Backend::Simd(_) = backend {
+                    let pairs = self.messages[..digest_indices.len()].as_chunks().0;
+                    for pair in pairs.iter().map_while(crate::sha256_pair::hash_pair) {
+                        for (digest, (&index, _)) in pair.into_iter().zip(&mut entries) {
+                            digests[index] = digest;
+                        }
+                    }
+                }
+                for (&index, message) in &mut entries {
                     let mut state = INITIAL_STATE;
                     compress256(&mut state, message);
                     digests[index] = bytemuck::cast(state.map(u32::to_be_bytes));

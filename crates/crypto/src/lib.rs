@@ -13,6 +13,8 @@ mod hash_batch;
 #[cfg(target_arch = "x86_64")]
 mod sha256_avx512;
 mod sha256_block;
+#[cfg(target_arch = "x86_64")]
+mod sha256_pair;
 mod signing;
 mod verification;
 
