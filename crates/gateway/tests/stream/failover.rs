@@ -221,15 +221,23 @@ async fn transfer_that_timed_out_does_not_discard_the_certificates_beside_it() {
     let test = &cluster.test;
     let transfers = [0, 1, 2].map(|sender| test.sign_transfer(sender, 0, &[(3, 1)]));
     let record = Arc::new(test.certify_batch(&transfers).verify(&test.network).unwrap());
-    // The transfer in the middle of the batch is submitted first, and so has tag 0.
-    let mut builder = FrameBuilder::default();
-    let replies = CertifiedTransfer::iter_record(&record).map(Outcome::Final).map(Reply::Outcome);
-    builder.push_replies([1, 0, 2].into_iter().zip(replies));
-    let messages = Mutex::new(decode_frame(&builder.take_frames()[0]).unwrap());
-    assert_eq!(messages.lock().len(), 1);
-    // The gateway sends that message once, so a client that discards it gets no certificate.
-    let (address, _mock) =
-        start_mock_gateway(move |tag, _| if tag == 2 { messages.lock().pop() } else { None });
+    let tags = Mutex::new(Vec::new());
+    // The gateway sends its message once, so a client that discards it gets no certificate.
+    let (address, _mock) = start_mock_gateway(move |tag, _| {
+        let mut tags = tags.lock();
+        if tags.contains(&tag) {
+            return None;
+        }
+        tags.push(tag);
+        // The transfer in the middle of the batch is submitted first.
+        let [expired, first, last] = tags[..] else { return None };
+        let mut builder = FrameBuilder::default();
+        let outcomes = CertifiedTransfer::iter_record(&record).map(Outcome::Final);
+        builder.push_replies([first, expired, last].into_iter().zip(outcomes.map(Reply::Outcome)));
+        let mut messages = decode_frame(&builder.take_frames()[0]).unwrap();
+        assert_eq!(messages.len(), 1);
+        messages.pop()
+    });
     let mut config = create_client_config(Route::Gateways);
     config.timeout = Duration::from_secs(3);
     let client = Client::connect(cluster.build_network(&[address]), config);
