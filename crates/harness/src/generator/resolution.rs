@@ -16,7 +16,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use quorumpay_client::{Operation, Outcome, PendingReason, Reply, Route, ValidatorConnection};
 use quorumpay_protocol::{
     Amount, EquivocationProof, Sequence, SignedTransfer, Transfer, ValidatorIndex,
@@ -35,6 +35,8 @@ use crate::report::Measurements;
 
 /// Slots per request. With a lock and a proof each, the reply stays below the list size target.
 const SLOTS_PER_REQUEST: usize = 512;
+/// Requests in flight to each validator, so that a slow liar's delays overlap. Their replies take 5 MB.
+const PIPELINE_DEPTH: usize = 16;
 /// Operations in flight, well below the bounds of a driver.
 const OPERATIONS_PER_ROUND: usize = 4096;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -193,18 +195,18 @@ async fn count_locks_and_submit_proofs(plan: &Plan, slots: &mut [&mut AttackedSl
     let connections = join_all(plan.network.get_committee().iter_indexes().map(connect)).await;
     let mut connections: Vec<_> = connections.into_iter().flatten().collect();
     let mut is_converged = connections.len() >= quorum;
-    for chunk in slots.chunks_mut(SLOTS_PER_REQUEST) {
+    for chunk in slots.chunks_mut(PIPELINE_DEPTH * SLOTS_PER_REQUEST) {
         let proofs = Vec::from_iter(chunk.iter().map(|slot| {
             let conflicts = sign_conflicts(plan, &slot.arrival);
             EquivocationProof([0, 1].map(|position| conflicts[position].0.clone()))
         }));
         let queries = Vec::from_iter(proofs.iter().map(|proof| SlotQuery::from(&proof.0[0])));
         let visits = connections.drain(..).map(async |(connection, index)| {
-            let statuses = timeout(
-                REQUEST_TIMEOUT,
-                query_slots_and_submit_proofs(&connection, &queries, &proofs),
-            );
-            (statuses.await.ok().flatten(), (connection, index))
+            let parts = queries.chunks(SLOTS_PER_REQUEST).zip(proofs.chunks(SLOTS_PER_REQUEST));
+            let requests = parts.map(|(queries, proofs)| {
+                query_slots_and_submit_proofs(&connection, queries, proofs)
+            });
+            (collect_statuses(requests).await, (connection, index))
         });
         let results = join_all(visits).await;
         let honest = results.iter().filter(|(_, (_, index))| !byzantine.contains(index));
@@ -223,6 +225,17 @@ async fn count_locks_and_submit_proofs(plan: &Plan, slots: &mut [&mut AttackedSl
     }
     let responders = connections.into_iter().map(|(_, index)| index).collect();
     Scan { quorum_locks, is_converged, responders }
+}
+
+/// Runs `requests` together, and concatenates their results. Each must follow the previous within [`REQUEST_TIMEOUT`].
+async fn collect_statuses(
+    requests: impl Iterator<Item = impl Future<Output = Option<Vec<SlotStatus>>>>,
+) -> Option<Vec<SlotStatus>> {
+    let (mut results, mut statuses) = (stream::FuturesOrdered::from_iter(requests), Vec::new());
+    while let Some(result) = timeout(REQUEST_TIMEOUT, results.next()).await.ok()? {
+        statuses.extend(result?);
+    }
+    Some(statuses)
 }
 
 /// Returns the transfer that at least `quorum` of one slot's `statuses` have as their lock.
@@ -408,7 +421,7 @@ async fn replace_failed_reads(
     let mut reads: Vec<_> = (slots.iter().zip(operations))
         .filter(|(_, operation)| matches!(operation, Some(Operation::Read { .. })))
         .collect();
-    for chunk in reads.chunks_mut(SLOTS_PER_REQUEST) {
+    for chunk in reads.chunks_mut(PIPELINE_DEPTH * SLOTS_PER_REQUEST) {
         let queries = Vec::from_iter(
             chunk
                 .iter()
@@ -416,7 +429,8 @@ async fn replace_failed_reads(
         );
         let query_validator = async |index| {
             let connection = connect_validator(plan, index).await?;
-            timeout(REQUEST_TIMEOUT, query_slots(&connection, &queries)).await.ok()?
+            let parts = queries.chunks(SLOTS_PER_REQUEST);
+            collect_statuses(parts.map(|queries| query_slots(&connection, queries))).await
         };
         let replies = join_all(committee.iter_indexes().map(query_validator)).await;
         for (position, (slot, operation)) in chunk.iter_mut().enumerate() {
@@ -615,6 +629,19 @@ mod tests {
         let measurements = recorder.finish().unwrap();
         assert_eq!(measurements.equivocation.slots, 1);
         assert!(measurements.violations[0].contains("1 attacked slots are unresolved"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn delays_of_a_slow_validator_overlap_and_a_silent_one_times_out() {
+        for (last_delay_s, expected) in [(4, (Some(3), 4)), (60, (None, 9))] {
+            let requests = [4, 4, last_delay_s].into_iter().map(async |delay_s| {
+                sleep(Duration::from_secs(delay_s)).await;
+                Some(vec![SlotStatus::Applied])
+            });
+            let start_time = tokio::time::Instant::now();
+            let status_count = collect_statuses(requests).await.map(|statuses| statuses.len());
+            assert_eq!((status_count, start_time.elapsed().as_secs()), expected);
+        }
     }
 
     #[test]

@@ -19,6 +19,8 @@ const MAX_DEBT: Duration = Duration::from_secs(1);
 /// Every validator serves the same one in this many senders of a flood. So an equivocation is locked on both
 /// sides or on none, and an honest client still gets the certificate that ends its flood.
 const SAMPLING_DIVISOR: u8 = 16;
+/// The earlier bytes of an address rank the relays.
+const SAMPLING_BYTE_INDEX: usize = 8;
 /// Far below the 5 s after which relays query a lock, so they find both transfers of an equivocation.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// A faster connection gets shorter rounds. Locking this many takes the state thread about one turn, and their
@@ -61,7 +63,9 @@ impl FloodPacer {
             self.uncertified_votes.withdraw_cost(now, 1);
         }
         self.request_count += u32::from(is_excess);
-        is_excess && !signed.transfer.get_slot().sender.0[0].is_multiple_of(SAMPLING_DIVISOR)
+        is_excess
+            && !signed.transfer.get_slot().sender.0[SAMPLING_BYTE_INDEX]
+                .is_multiple_of(SAMPLING_DIVISOR)
     }
 
     pub fn is_flooding(&self) -> bool {
@@ -115,7 +119,7 @@ mod tests {
         let mut served_count = 0;
         for sender in 0..520 {
             let signed = test.sign_transfer(sender, 0, &[(0, 1)]);
-            let is_sampled = signed.transfer.get_slot().sender.0[0] % 16 == 0;
+            let is_sampled = signed.transfer.get_slot().sender.0[SAMPLING_BYTE_INDEX] % 16 == 0;
             let is_shed =
                 pacer.record_request(&Request::Vote(Batch { transfers: vec![signed] }.into()));
             assert_eq!(is_shed, (200..500).contains(&sender) && !is_sampled, "sender {sender}");

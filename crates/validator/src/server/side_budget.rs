@@ -155,7 +155,11 @@ impl SideBudget {
             let is_exempt = is_catching_up && index == SideClass::Relay as usize;
             class.is_limited.store(has_vote_backlog && !is_exempt, Relaxed);
         }
-        if has_vote_backlog {
+    }
+
+    /// Starts or extends the shedding of floods, if a listed gateway's vote request meets a backlog now.
+    pub fn record_gateway_vote(&self) {
+        if self.is_limited(SideClass::Public) {
             let end_time = self.start_time.elapsed() + FLOOD_SHEDDING_DURATION;
             self.flood_shedding_end.store(end_time.as_nanos() as u64, Relaxed);
         }

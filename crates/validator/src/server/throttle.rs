@@ -80,6 +80,9 @@ impl Throttle {
 
     /// Returns whether to serve a listed gateway's `request`.
     pub fn admit_gateway_request(&self, request: &Request, frame_bytes: usize) -> bool {
+        if request.get_class() == RequestClass::Vote {
+            self.budget.record_gateway_vote();
+        }
         if request.get_class() == RequestClass::Read {
             self.budget.try_admit(SideClass::GatewayRead, READ_TIME_PER_BYTE * frame_bytes as u32)
         } else {
@@ -90,7 +93,7 @@ impl Throttle {
 
 #[cfg(test)]
 mod tests {
-    use quorumpay_protocol::{BatchCertificate, BatchId, preflight::PreflightBatch};
+    use quorumpay_protocol::{Batch, BatchCertificate, BatchId, preflight::PreflightBatch};
 
     use super::*;
     use crate::{Load, Role};
@@ -132,6 +135,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_the_shedding_of_floods_outlasts_a_backlog() {
         let mut throttle = create_throttle();
+        assert!(!throttle.try_shed_excess(512), "no payment has met the backlog");
+        assert!(
+            throttle
+                .admit_gateway_request(&Request::Vote(Batch { transfers: Vec::new() }.into()), 512)
+        );
         throttle.budget.set_load(Load { has_vote_backlog: false, is_catching_up: false });
         tokio::time::advance(Duration::from_secs(1)).await;
         for _ in 0..100 {

@@ -24,7 +24,7 @@ use crate::machine::{
     admission::AdmissionPermit, context::Context, job::JobResult, scheduler::Task,
 };
 
-/// About 290,000 single payments: a minute of 5,000 equivocations/s. Relays decide after 8 to 20 s.
+/// Over 300,000 single payments: a minute of 5,000 equivocations/s. Relays decide after 8 to 20 s.
 const MAX_BYTES: usize = 128 << 20;
 /// About 2% of the state thread. Further requests are not kept, so that a flood of large batches stays cheap.
 const MAX_OUTPUTS_PER_S: usize = 25_000;
@@ -32,8 +32,8 @@ const MAX_OUTPUTS_PER_S: usize = 25_000;
 const MAX_AGE: Duration = Duration::from_secs(300);
 /// One of two different transfers conflicts with any lock.
 const MAX_TRANSFERS_PER_SLOT: usize = 2;
-/// A transfer's share of both collections, without its outputs.
-const ENTRY_BYTES: usize = size_of::<SignedTransfer>() + 4 * size_of::<Slot>();
+/// A slot's entry, in nodes that are half full.
+const SLOT_BYTES: usize = 2 * size_of::<(Slot, Vec<SignedTransfer>)>();
 
 /// Shed transfers with valid signatures, and the slot queries that wait for their locks.
 pub(crate) struct VerifiedShedTransfers {
@@ -42,17 +42,12 @@ pub(crate) struct VerifiedShedTransfers {
     queries: Vec<SlotQuery>,
 }
 
-struct Arrival {
-    time: Duration,
-    slot: Slot,
-    byte_count: usize,
-}
-
 pub(crate) struct ShedTransfers {
     /// No list is empty.
     transfers: BTreeMap<Slot, Vec<SignedTransfer>>,
-    /// Oldest first. One stays here, and counts, after a query has taken its transfer.
-    arrivals: VecDeque<Arrival>,
+    /// The time at which each slot was added, oldest first. It stays here after a query has taken its transfers.
+    arrivals: VecDeque<(Duration, Slot)>,
+    /// Of `transfers`.
     byte_count: usize,
     insertion_budget: Budget,
 }
@@ -76,13 +71,13 @@ impl ShedTransfers {
             self.insertion_budget.withdraw_cost(now, signed.transfer.count_outputs());
             let slot = *signed.transfer.get_slot();
             let kept = self.transfers.entry(slot).or_default();
+            if kept.is_empty() {
+                self.arrivals.push_back((now, slot));
+            }
             if kept.len() < MAX_TRANSFERS_PER_SLOT && !kept.contains(signed) {
                 kept.reserve_exact(1);
                 kept.push(signed.clone());
-                let output_bytes = size_of::<Output>() + MAX_MEMO_BYTES;
-                let byte_count = ENTRY_BYTES + signed.transfer.count_outputs() * output_bytes;
-                self.byte_count += byte_count;
-                self.arrivals.push_back(Arrival { time: now, slot, byte_count });
+                self.byte_count += estimate_entry_bytes(signed);
             }
         }
         self.evict_oldest(now);
@@ -90,11 +85,11 @@ impl ShedTransfers {
 
     /// Drops the slots that exceed [`MAX_BYTES`] or [`MAX_AGE`].
     pub fn evict_oldest(&mut self, now: Duration) {
-        while let Some(oldest) = (self.arrivals)
-            .pop_front_if(|oldest| self.byte_count > MAX_BYTES || now >= oldest.time + MAX_AGE)
+        while let Some(&(time, slot)) = self.arrivals.front()
+            && (self.count_bytes() > MAX_BYTES || now >= time + MAX_AGE)
         {
-            self.byte_count -= oldest.byte_count;
-            self.transfers.remove(&oldest.slot);
+            self.arrivals.pop_front();
+            self.remove_slot(&slot);
         }
         if self.arrivals.is_empty() {
             self.arrivals.shrink_to_fit();
@@ -131,8 +126,17 @@ impl ShedTransfers {
         VerifiedShedTransfers { batch, precheck, queries }: VerifiedShedTransfers,
     ) {
         context.ledger.lock_batch(&batch, &precheck, context.now);
-        queries.iter().for_each(|query| _ = self.transfers.remove(&query.slot));
+        queries.iter().for_each(|query| self.remove_slot(&query.slot));
         query_slots(context, server, permit, queries);
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.byte_count + self.arrivals.len() * size_of::<(Duration, Slot)>()
+    }
+
+    fn remove_slot(&mut self, slot: &Slot) {
+        let removed = self.transfers.remove(slot).unwrap_or_default();
+        self.byte_count -= removed.iter().map(estimate_entry_bytes).sum::<usize>();
     }
 
     /// Returns the transfers for the slots of `queries`, which it truncates where they would exceed one batch.
@@ -151,6 +155,14 @@ impl ShedTransfers {
         queries.truncate(first_excess.unwrap_or(usize::MAX));
         selected
     }
+}
+
+fn estimate_entry_bytes(signed: &SignedTransfer) -> usize {
+    let output_bytes = match signed.transfer.get_outputs() {
+        [output] => output.memo.as_bytes().len(),
+        outputs => outputs.len() * (size_of::<Output>() + MAX_MEMO_BYTES),
+    };
+    SLOT_BYTES + size_of::<SignedTransfer>() + output_bytes
 }
 
 /// Keeps those of `transfers` that the ledger may accept and whose signatures are valid.
@@ -202,11 +214,18 @@ mod tests {
     fn oldest_slots_are_evicted_by_size_and_all_by_age() {
         let mut shed = ShedTransfers::default();
         let queries = shed_transfers(&mut shed, 400, MAX_OUTPUTS);
-        assert!(shed.byte_count <= MAX_BYTES);
+        assert!(shed.count_bytes() <= MAX_BYTES);
         assert!(!shed.transfers.contains_key(&queries[0].slot));
         assert_eq!(shed.transfers[&queries[399].slot].len(), 1);
         shed.evict_oldest(2 * MAX_AGE);
         assert_eq!((shed.transfers.len(), shed.byte_count), (0, 0));
+    }
+
+    #[test]
+    fn memory_holds_a_minute_of_the_attack() {
+        let mut shed = ShedTransfers::default();
+        shed_transfers(&mut shed, 1, 1);
+        assert!(MAX_BYTES / shed.count_bytes() >= 60 * 5000, "{} bytes", shed.count_bytes());
     }
 
     #[test]
