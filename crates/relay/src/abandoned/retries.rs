@@ -21,6 +21,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(10);
 pub(super) const MIN_LIST_INTERVAL: Duration = Duration::from_millis(100);
 /// The shortest interval between two queries.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// A query may take the slots of this many intervals, and then delays the next as long. Its packets to and from
+/// every peer cost more than a few dozen slots do.
+const MAX_MERGED_INTERVALS: usize = 4;
 
 pub(crate) type LockRange = Range<LockPosition>;
 
@@ -81,13 +84,16 @@ pub(super) enum RetryStep {
 }
 
 impl ProvenSlotRetries {
+    /// Queries at most `max_slots` slots per second on average.
     pub(super) fn poll_step(&mut self, timer: &mut Timer, max_slots: usize) -> Option<RetryStep> {
         if self.is_busy || !timer.poll_deadline(self.request_time) {
             return None;
         }
         if !self.unqueried.is_empty() {
-            (self.is_busy, self.request_time) = (true, timer.now + QUERY_INTERVAL);
-            let start = self.unqueried.len().saturating_sub(max_slots);
+            let interval_count = (self.unqueried.len() / max_slots).clamp(1, MAX_MERGED_INTERVALS);
+            let delay = QUERY_INTERVAL * interval_count as u32;
+            (self.is_busy, self.request_time) = (true, timer.now + delay);
+            let start = self.unqueried.len().saturating_sub(interval_count * max_slots);
             return Some(RetryStep::Query(self.unqueried.split_off(start)));
         }
         if !self.unresolved.is_empty() {

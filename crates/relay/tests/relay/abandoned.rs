@@ -118,11 +118,11 @@ fn flood_of_equivocations_is_queried_once_in_few_requests() {
         SLOT_COUNT as u64
     );
     assert!(query_count <= 6, "{query_count} queries for 4 s of equivocations");
-    // Each holder's retry finds the split, at 320 slots per query, and ends the attempts.
+    // Each holder's retry finds the split, at up to 1,280 slots per query, and ends the attempts.
     cluster.run_for(60 * SECOND);
     let retry_count = count_queries(&cluster) - query_count;
     let page_count = (2 * SLOT_COUNT).div_ceil(2048);
-    assert!(retry_count <= SLOT_COUNT / 320 + page_count, "{retry_count} queries for retries");
+    assert!(retry_count <= SLOT_COUNT / 1280 + page_count + 1, "{retry_count} queries for retries");
 }
 
 #[test]
