@@ -102,7 +102,7 @@ Both ran at the same time on 10 cores, for 10 s. A pause is SIGSTOP for all vali
 | 15,000, 1,000, with `worker_threads = 2` | yes | 77 | 68 |
 
 The limit outlasts a short backlog by 2 s, and the usage is then no measure of the available CPU time. The gateways' p99 did not improve, except in the first run with 15,000 payments/s and pauses (119 to 93 ms).
-Scaling the rates only during a chronic backlog might remove the cost. That was not tried.
+Release 0.6.0 [applies those 2 s to floods alone](one-core-delays-direct-clients.md).
 
 With all four validators on one core, 60,000 payments/s and 2,000 equivocations/s, every command still succeeded. In two runs after the change, a direct payment took 7 and 11 s (before: 20 and 7 s),
 and a direct payroll of 4,000 rows 12 and 21 s (14 and 29 s). From another address than the flood's, they took 6 and 11 s, and 8 and 14 s.

@@ -173,6 +173,20 @@ fn conflicting_transfer_that_was_only_shed_prevents_completion() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: junk displaces a shed conflict")]
+fn known_issue_junk_displaces_a_shed_conflict() {
+    let mut cluster = Cluster::start(4);
+    cluster.lock_transfers(0..2, &sign_transfers(&cluster, 0..1, 1));
+    let mut shed =
+        Vec::from_iter((1..9).map(|sender| cluster.sign_large_transfer(sender, 0, MAX_OUTPUTS)));
+    shed.extend(sign_transfers(&cluster, 0..1, 2));
+    shed_transfers(&mut cluster, 2..4, &shed);
+    cluster.run_for(15 * SECOND);
+    let applied_count = cluster.get_status(0).applied_count;
+    assert_eq!(applied_count, 0, "known issue: junk displaces a shed conflict");
+}
+
+#[test]
 fn shed_transfer_is_locked_only_if_it_is_valid_and_a_relay_queries_its_slot() {
     let mut cluster = Cluster::start(4);
     cluster.lock_transfers(0..1, &sign_transfers(&cluster, 0..20, 1));

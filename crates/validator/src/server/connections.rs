@@ -195,7 +195,7 @@ impl Connections {
             };
             let received_at = Instant::now();
             received_bytes.increment(frame.len() as u64);
-            if !throttle.admit_frame(source, frame.len(), was_queued).await {
+            if !throttle.admit_frame(source, frame.len(), was_queued, pacer.is_flooding()).await {
                 let id = codec::decode(frame.get(..size_of::<u64>()).unwrap_or_default())?;
                 refusals.push_id(id);
                 if source.role == Role::Public

@@ -58,7 +58,7 @@ impl FloodPacer {
             return false;
         };
         let now = self.start_time.elapsed() + BURST_DURATION;
-        let is_excess = !self.uncertified_votes.is_available(now);
+        let is_excess = self.is_flooding();
         if self.uncertified_votes.is_available(now + MAX_DEBT) {
             self.uncertified_votes.withdraw_cost(now, 1);
         }
@@ -69,12 +69,13 @@ impl FloodPacer {
     }
 
     pub fn is_flooding(&self) -> bool {
-        self.request_count > 0
+        !self.uncertified_votes.is_available(self.start_time.elapsed() + BURST_DURATION)
     }
 
     /// Ends the round, once no request is queued. Returns when the next starts, if the connection floods.
     pub fn finish_round(&mut self) -> Option<Instant> {
-        let request_count = NonZeroU32::new(mem::take(&mut self.request_count))?;
+        let request_count = NonZeroU32::new(mem::take(&mut self.request_count));
+        let request_count = request_count.filter(|_| self.is_flooding())?;
         let now = Instant::now();
         let duration = now - mem::replace(&mut self.round_time, now);
         let interval = duration * TARGET_ROUND_REQUESTS / request_count.get();

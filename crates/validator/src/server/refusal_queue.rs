@@ -11,7 +11,7 @@ use tokio::{
 /// Each refusal delays its connection's next ones by this much, beyond a burst of 750.
 const DELAY_PER_REFUSAL: Duration = Duration::from_millis(4);
 const BURST_DURATION: Duration = Duration::from_secs(3);
-/// With the rate of shedding, this bounds all queues together to about 100,000 ids for each class.
+/// With the rate of shedding, this bounds all queues together to about 150,000 ids for each class.
 const MAX_DELAY: Duration = Duration::from_secs(5);
 
 /// The ids of one connection's shed requests.

@@ -21,8 +21,8 @@ use crate::{ClientId, Load, Role, TrafficClass};
 const SHARED_RATE: Rate = Rate { core_divisor: 10, burst: Duration::from_millis(60) };
 /// 3% of a core: 600 direct votes, or 60,000 transfers for a peer's catch-up, per second.
 const FLOOR_RATE: Rate = Rate { core_divisor: 32, burst: Duration::from_millis(2) };
-/// For refusing a class's backlog: 12,000 single vote requests per second, and a second's worth at once.
-const SHEDDING_RATE: Rate = Rate { core_divisor: 32, burst: Duration::from_millis(30) };
+/// For refusing a class's backlog: 23,000 single vote requests per second, which covers the attack and its retries.
+const SHEDDING_RATE: Rate = Rate { core_divisor: 16, burst: Duration::from_millis(30) };
 /// Floods are shed for this long after a backlog. A slow host has many backlogs, most of them too short to be seen.
 const FLOOD_SHEDDING_DURATION: Duration = Duration::from_secs(2);
 /// Further debt is cancelled, so that one long job cannot stop its class for longer.
@@ -122,6 +122,8 @@ pub struct SideBudget {
     weight_percent: AtomicU32,
     /// The nanoseconds from `start_time` until which floods are shed.
     flood_shedding_end: AtomicU64,
+    /// The value that a backlog gives to `flood_shedding_end`.
+    next_shedding_end: AtomicU64,
     classes: [ClassBudget; SideClass::COUNT],
     hasher: RandomState,
 }
@@ -142,6 +144,7 @@ impl Default for SideBudget {
             shared,
             weight_percent: 100.into(),
             flood_shedding_end: 0.into(),
+            next_shedding_end: 0.into(),
             classes,
             hasher,
         }
@@ -155,14 +158,15 @@ impl SideBudget {
             let is_exempt = is_catching_up && index == SideClass::Relay as usize;
             class.is_limited.store(has_vote_backlog && !is_exempt, Relaxed);
         }
+        if has_vote_backlog {
+            self.flood_shedding_end.store(self.next_shedding_end.load(Relaxed), Relaxed);
+        }
     }
 
-    /// Starts or extends the shedding of floods, if a listed gateway's vote request meets a backlog now.
+    /// Records a listed gateway's vote request. Without those, a backlog is no reason to shed floods.
     pub fn record_gateway_vote(&self) {
-        if self.is_limited(SideClass::Public) {
-            let end_time = self.start_time.elapsed() + FLOOD_SHEDDING_DURATION;
-            self.flood_shedding_end.store(end_time.as_nanos() as u64, Relaxed);
-        }
+        let end_time = self.start_time.elapsed() + FLOOD_SHEDDING_DURATION;
+        self.next_shedding_end.store(end_time.as_nanos() as u64, Relaxed);
     }
 
     /// Returns whether to refuse the excess vote requests of flooding connections.

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{cost::RequestClass, message::Request};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::side_budget::{SideBudget, SideClass};
 use crate::{RequestSource, machine::is_query};
@@ -41,12 +41,14 @@ impl Throttle {
     }
 
     /// Returns whether to serve a frame of `source`, after waiting for its turn. `was_queued` says that the
-    /// frame had arrived before the previous one was handled.
+    /// frame had arrived before the previous one was handled. A flooding connection waits only briefly, because its
+    /// unread requests would outlast the relays' search for conflicts.
     pub async fn admit_frame(
         &mut self,
         source: RequestSource,
         frame_bytes: usize,
         was_queued: bool,
+        is_flooding: bool,
     ) -> bool {
         let class =
             SideClass::from_role(source.role).filter(|class| self.budget.is_limited(*class));
@@ -54,7 +56,7 @@ impl Throttle {
             (self.wait_time, self.served_count, self.is_shedding) = Default::default();
         }
         let Some(class) = class else { return true };
-        if self.wait_time >= MAX_WAIT && self.served_count >= MIN_SERVED_COUNT {
+        if self.wait_time >= MAX_WAIT && (is_flooding || self.served_count >= MIN_SERVED_COUNT) {
             (self.wait_time, self.served_count, self.is_shedding) = (Duration::ZERO, 0, true);
         }
         self.is_shedding = self.is_shedding && self.try_shed(class, frame_bytes);
@@ -62,10 +64,11 @@ impl Throttle {
             return false;
         }
         let start_time = Instant::now();
-        self.budget.wait_for_turn(class, source.client).await;
+        let max_wait = if is_flooding { MAX_WAIT } else { Duration::MAX };
+        let has_turn = timeout(max_wait, self.budget.wait_for_turn(class, source.client)).await;
         self.wait_time += start_time.elapsed();
         self.served_count += 1;
-        true
+        has_turn.is_ok()
     }
 
     /// Returns whether to refuse a vote request that exceeds the allowance of a flooding connection.
@@ -108,7 +111,7 @@ mod tests {
 
     async fn admit_after_long_job(throttle: &mut Throttle, was_queued: bool) -> bool {
         throttle.budget.charge_time(SideClass::Public, Duration::from_secs(1));
-        throttle.admit_frame(CLIENT, 512, was_queued).await
+        throttle.admit_frame(CLIENT, 512, was_queued, false).await
     }
 
     #[tokio::test(start_paused = true)]
@@ -133,6 +136,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn flood_is_read_at_the_rate_of_shedding_even_if_it_gets_no_turn() {
+        let (mut throttle, start_time) = (create_throttle(), Instant::now());
+        for _ in 0..100_000 {
+            throttle.budget.charge_time(SideClass::Public, Duration::from_secs(1));
+            assert!(!throttle.admit_frame(CLIENT, 170, true, true).await);
+        }
+        let rate_per_s = 100_000.0 / start_time.elapsed().as_secs_f64();
+        assert!((20_000.0..26_000.0).contains(&rate_per_s), "{rate_per_s}");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn only_the_shedding_of_floods_outlasts_a_backlog() {
         let mut throttle = create_throttle();
         assert!(!throttle.try_shed_excess(512), "no payment has met the backlog");
@@ -140,7 +154,9 @@ mod tests {
             throttle
                 .admit_gateway_request(&Request::Vote(Batch { transfers: Vec::new() }.into()), 512)
         );
-        throttle.budget.set_load(Load { has_vote_backlog: false, is_catching_up: false });
+        for has_vote_backlog in [true, false] {
+            throttle.budget.set_load(Load { has_vote_backlog, is_catching_up: false });
+        }
         tokio::time::advance(Duration::from_secs(1)).await;
         for _ in 0..100 {
             assert!(admit_after_long_job(&mut throttle, true).await && !throttle.is_active());
@@ -156,7 +172,7 @@ mod tests {
         for class in [SideClass::GatewayRead, SideClass::GatewayQuery] {
             throttle.budget.charge_time(class, Duration::from_secs(1));
         }
-        assert!(throttle.admit_frame(RequestSource::new(0, Role::Gateway), 512, true).await);
+        assert!(throttle.admit_frame(RequestSource::new(0, Role::Gateway), 512, true, false).await);
         let certificate =
             BatchCertificate { batch_id: BatchId([0; 32]), votes: Default::default() };
         for (request, expected) in [
