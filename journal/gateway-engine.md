@@ -39,6 +39,8 @@ kernel, mostly for waking the readers of its 40 writes. At the peak, copies of o
 
 ## A thread for the engine: tried and not kept
 
+This trial compared CPU time. [A later one](gateway-threads.md) compared latency, and kept such a thread.
+
 With one Tokio worker instead of two, the gateways' CPU time fell from 23.2 to 18.7 µs per transfer in `retail` with 13 validators, but one thread for everything caps the rate. So we gave the engine and
 the validators' connections one thread, left the clients on the workers, and had up to four other threads encrypt and write large batches. That took 18.7, 18.6 and 18.6 µs, against 18.9, 18.5 and 18.0
 in alternating runs without it, and more at the peak. The saving of one worker is probably in the clients' frames and replies, which still crossed threads.
