@@ -52,13 +52,22 @@ Single runs, unless a cell has several. A cell has the cores, and the vote's p50
 The p99 of 96, 143 and 219 ms are from runs in which the shared disk stalled. The second and third rows lost another 0.2 to 0.9 cores to the machine's own hypervisor when paused.
 At 520,000 payments/s the start used 3.55 cores with 27 / 57 ms and shed 12,000 direct votes. The kept design used 3.60 with 25 / 49, and shed 260.
 
+Three later alternating runs of the quiet case had compilers on the validator's own cores too. The kept design then also had the cheaper handling of direct votes.
+
+| | cores | vote p50, ms | p99 | switches per second |
+| --- | --- | --- | --- | --- |
+| The start | 1.61, 1.64, 1.77 | 10.0, 9.1, 8.5 | 28, 25, 19 | 10,300, 10,100, 9,700 |
+| The kept design | 1.69, 1.52, 1.64 | 11.9, 13.0, 12.6 | 33, 32, 29 | 3,700, 4,000, 4,200 |
+
+**So at the peak the saving lies between the noise and 13%, the p99 is no better, and the goal of 1.0 cores is missed.**
+
 **Rounds.** The socket thread sleeps until 4 ms after it last woke, in proportion to its load from 10 to 25%. An idle validator does not wait. A round's reads share one job, and their replies
 join the commit of its votes, so a gateway gets one write. Side traffic wakes nobody while rounds follow each other. They replace the earlier interval between jobs.
 Rounds save the CPU time, and cost 2 to 5 ms.
 
 **The shared state machine.** [A mutex](state-thread.md) collapsed on busy hosts because threads waited for it. Now a thread queues its input and only tries the lock. If that fails, the holder
 takes the input. A thread leaves after 2 ms, or as soon as it has a commit or a job of its own, and the state thread takes the rest. Threads of low priority never hold it.
-That wins back the latency of the rounds. The state machine is unchanged, and so still deterministic.
+On paused processors that wins back the latency of the rounds. The state machine is unchanged, and so still deterministic.
 
 **Not measured alone:** the most recently idle worker gets the next job; a preflight's list of recipients is reused, which saves 200,000 allocations per second;
 and changes without a vote wait up to 30 ms instead of 10 for a vote that is being verified.
@@ -74,7 +83,7 @@ The effect on `cluster-checkpoints` was not measured.
 
 - One thread for sockets and state was to have the lowest latency on paused processors, having the fewest wake-ups. It had the highest. It was 40 to 60% busy, so each pause
   took long to recover from, and the resulting backlogs shed side traffic.
-- Rounds were to halve the CPU time. They saved 13 to 16% at the peak.
+- Rounds were to halve the CPU time. They saved at most 16% at the peak.
 - Rounds of 10 ms saved 4 to 7% more than those of 5, and those of 3 ms as much as those of 5, because a round's work took longer than 3 ms on this machine.
 
 ## What stands in the way
