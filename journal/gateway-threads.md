@@ -4,7 +4,7 @@
 
 [On separate machines](time-0.5.md), replays, forgeries, overdrafts, payrolls, sign-ups and chains raised the p99 from 130 to 206 ms, with no change inside validators. Of a typical 89 ms, 25 were not traced.
 
-Four further runs of `cluster-wallets`, with the code before these changes, showed this:
+Four further runs of `cluster-wallets`, with the code before these changes and one different setting in three of them, showed this:
 
 | observation | figures |
 | --- | --- |

@@ -7,9 +7,13 @@ use quorumpay_protocol::message::RefusalReason;
 
 use crate::{behavior::Behavior, simulation::Simulation};
 
-/// Runs payments beside as many restricted transfers, which validators 0 to 6 refuse for `reason`. Returns the
+/// Runs payments beside as many transfers of `class`, which validators 0 to 6 refuse for `reason`. Returns the
 /// highest latency of the payments.
-fn measure_latency(silent_count: usize, reason: Option<RefusalReason>) -> Duration {
+fn measure_latency(
+    class: TransferClass,
+    silent_count: usize,
+    reason: Option<RefusalReason>,
+) -> Duration {
     let config = DriverConfig { monitors_activity: true, ..DriverConfig::default() };
     let mut simulation = Simulation::with_config(40, config);
     simulation.run_for(10);
@@ -32,7 +36,7 @@ fn measure_latency(silent_count: usize, reason: Option<RefusalReason>) -> Durati
         None => first,
     };
     let tags = Vec::from_iter(submitted.iter().map(|transfer| {
-        simulation.class = TransferClass::Restricted;
+        simulation.class = class;
         simulation.submit_transfer(transfer);
         simulation.class = TransferClass::Regular;
         simulation.run_load(1)
@@ -44,10 +48,18 @@ fn measure_latency(silent_count: usize, reason: Option<RefusalReason>) -> Durati
 #[test]
 fn disputed_transfers_of_restricted_clients_delay_no_payment() {
     for silent_count in [0, 10] {
-        let expected = measure_latency(silent_count, None);
+        let expected = measure_latency(TransferClass::Restricted, silent_count, None);
         for reason in [RefusalReason::Conflict, RefusalReason::SequenceGap] {
-            let actual = measure_latency(silent_count, Some(reason));
+            let actual = measure_latency(TransferClass::Restricted, silent_count, Some(reason));
             assert_eq!(actual, expected, "silent_count {silent_count}, {reason:?}");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "payments waited for the dispute")]
+fn known_issue_disputed_transfers_of_an_unrestricted_client_delay_payments() {
+    let [expected, actual] = [None, Some(RefusalReason::SequenceGap)]
+        .map(|reason| measure_latency(TransferClass::Regular, 10, reason));
+    assert_eq!(actual, expected, "payments waited for the dispute");
 }
