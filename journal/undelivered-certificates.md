@@ -1,5 +1,7 @@
 # Certificates that a failed gateway has not delivered
 
+[The gateway now reports the gap](#the-gateway-reports-the-gap), which replaced the timer and the rate limit below.
+
 ## Problem
 
 When one gateway of six was killed under load, some payments took 5.3 s. The limit is 1 s. [Batchers](batchers.md#faults) guessed the cause.
@@ -106,3 +108,39 @@ These cores were then not saturated, so this does not show the behavior at satur
 | | after | 48, 45, 44 | 2,017, 1,187, 2,765 | 0, 0, 0 |
 | pause | before | 442, 418, 421 | 617, 607, 578 | 0, 0, 0 |
 | | after | 441, 459, 437 | 772, 664, 632 | 0, 0, 0 |
+
+## The gateway reports the gap
+
+The rule above guessed from delay, and only the Rust client had it. Every wallet already delivered its last certificate after a failure, but a gateway retried a gap for 2 s,
+and Python and TypeScript then tried each other gateway. Now a gateway answers `pending` once a gap has lasted 100 ms. The wallet core delivers its last certificate, and resubmits
+after a preflight, on the same route. The router uploads a kept certificate at that reply, or at a refused preflight of the next slot. Nothing changes without a gap.
+
+| option | verdict |
+| --- | --- |
+| The gateway writes the certificate before its reply | A second write to each validator for each batch, and a host's failure still loses it. Not built. |
+| Relays complete the locks of a silent gateway at once | It would also serve payees. A stall looks the same, and a relay's later rounds are 1.5 s apart. Not built. |
+| The wallet uploads after 100 ms without a result | Delay creates work, and a distant wallet would always upload. Not built. |
+| **Report the gap early** | Chosen. A payee cannot close it, and [waits for the relay](bugs/final-credit-gives-insufficient-funds.md). |
+
+All runs had 8 cores of a machine with a load average of 60 to 130, and alternated with the build before the change. The later builds also have other changes.
+
+**Real SDKs.** 12 wallets paid in a closed loop for 16 s, beside 10,000 payments/s of `bench`. There were 4 validators, 3 gateways, 100,000 accounts and 12 kills.
+Each run has only 1,000 to 3,700 payments, too few for a 99.99th percentile.
+
+| SDK | slowest before, ms | after | over 1 s before | after |
+| --- | --- | --- | --- | --- |
+| Python | 3,503, 334, 3,514 | 598, 563, 464 | 5, 0, 4 | 0, 0, 0 |
+| TypeScript | 326, 3,505, 3,398 | 465, 389, 400 | 0, 5, 6 | 0, 0, 0 |
+
+Without the other load, neither build had a slow payment: an idle gateway delivers at once. With a proxy that withheld one delivery, and one further gateway, Python's next payment took 2,123 ms before and 190 ms after.
+That of a reopened wallet or a numbered device took 81 to 136 ms in both builds, because its preflight meets the gap.
+
+**Rust.** `bench` with 6 gateways, of which one is killed each second for 12 s. Every audit passed.
+
+| client | before: p99.99, ms | with the early report | with the upload at a refused preflight too |
+| --- | --- | --- | --- |
+| `sdk`, half reopened; 4,000/s, 7 validators, 20,000 accounts | 1,425, 88, 65, 1,181 | 1,392, 1,389, 1,413 | 125; with a development build 94, 966, 128 |
+| `raw`; 50,000/s, 4 validators, 100,000 accounts | 218, 271 | | 194, 180 |
+
+The benchmark's reopened stores lack their last certificate, so only the router can close their gap. The run with 966 ms had a p99 of 533 ms, probably for lack of CPU time.
+The runs at 150,000 payments/s were not repeated.

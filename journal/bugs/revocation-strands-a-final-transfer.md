@@ -46,7 +46,7 @@ Only the last was modelled and built.
 
 **Tests.** With one disk loss, the model checks safety for a dishonest owner, and that an honest owner's slot can be closed and its final transfer completed without it. Each of the eight new rules has a counterexample.
 `final_transfer_is_completed_beside_a_suspension_and_a_silent_voter` runs the relays, and `revocation_is_not_signed_while_the_transfer_may_be_final` the wallet.
-The simulator again requires that a final transfer is applied, unless a revocation was sent.
+The simulator again requires that a final transfer is applied, unless a revocation was sent, and an attack suspends such transfers. On processes, the run above is credited after 9 s.
 
 **Cost.** Closing a slot takes five round trips and one more signature. Each batch of revocations costs every validator a quorum's signature checks. Wallets upgrade last.
 
