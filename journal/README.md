@@ -87,6 +87,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Reconnection storms](reconnection-storms.md)
 - [Lossy routes](lossy-routes.md)
 - [Flow control](flow-control.md)
+- [Shed payments keep their order of arrival](arrival-order.md)
 - [Windows open from idle by a slow start](slow-start.md)
 - [Full batches do not wait for a long batching delay](full-batches.md)
 - [Reads and lookups spare a lagging validator](lagging-validators.md)

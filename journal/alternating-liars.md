@@ -54,3 +54,17 @@ In 128 and 179 the slow validator still holds about one obsolete batch of each g
 none of the 49 seeds that ran failed. Thirds gave 94.1 and 88.3%. It was not kept: it doubles the fixed cost of batches at every overloaded validator, which was not measured on real processes.
 
 The lower median also ended the known issue of mixed traffic under overload: its test now passes with every behavior.
+
+## A sixth, only beside liars
+
+A full batch is now a sixth of the window during the 5 s in which the window does not double, which never holds with f validators down. After the [order of arrival](arrival-order.md), the same 15 seeds gave:
+
+| a full batch in that state | seeds that pass | lowest goodput, % | seed 171's payments, thousands |
+| --- | --: | --: | --: |
+| A quarter | 14 | 89 | 94 |
+| **A sixth** | 15 | 90 | 95 |
+| An eighth | 13 | 85 | 52 |
+
+The rate of seed 171, for which the row above was rejected, thus stays over the whole run, though its worst 2 s fall from 3.2 to 2.3 times the slow validator's capacity.
+With the later changes to batching, **all of seeds 0 to 199 pass,** the lowest at 91.1%. The 24 seeds of the fixed scenario, which had no part in the choice, have 93 to 97%, and its two expected failures are now one ordinary test.
+The fixed cost of the additional batches was not measured on real processes. The goodput just after a stall is still below 90% in some seeds.

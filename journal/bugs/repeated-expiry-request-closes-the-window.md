@@ -11,3 +11,6 @@ and stayed in the window until the refusal, up to 2 s later. Those late releases
 **Fix.** The driver keeps the ids of the open requests that a quorum has answered, and reports a repeat at once. All 100 revocations are then served, in at most 14 ms.
 
 **Test.** `repeats_of_an_undecided_expiry_request_take_no_room`.
+
+**A fault of that fix.** Each repeat counted as served at once, and so earned window. On links of 250 KB/s, other confirmations then filled the link, and half of the payments got `pending`.
+A repeat now earns nothing, which `repeats_of_an_undecided_expiry_request_earn_no_window` shows. The case with the slow links was not run again.

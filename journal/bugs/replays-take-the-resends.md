@@ -28,6 +28,9 @@ With the second fix, one of the 24 seeds of the `Mixed` overload scenario fell t
 
 A third fix also required a result after the shed. It gave a p99 of 2.1 and 3.4 s beside 20% of replays, but its slowest payment took 5.7 s, so it was undone too.
 
+A fourth followed the [order of arrival](../arrival-order.md), with which a gateway's queue causes no selective shed. A demotion at each selective shed gave a maximum of 3.8 s beside 20% of replays,
+and one at the second changed nothing. The former failed `burst_drains_at_full_capacity_oldest_first`. It would also send a payment to the end of the backlog after one shed for unread replies, so it was not kept.
+
 ## Open
 
 Each has an expected failure.
