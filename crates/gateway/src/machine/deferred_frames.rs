@@ -14,6 +14,8 @@ const MAX_VERIFICATION_WAIT: Duration = Duration::from_millis(3);
 #[derive(Default)]
 pub struct DeferredFrames {
     frames: Vec<RequestFrame>,
+    /// Set while frames wait for a verification. A later one does not extend it, because it may give no batch either.
+    wait_end: Option<Duration>,
 }
 
 impl DeferredFrames {
@@ -27,12 +29,13 @@ impl DeferredFrames {
     ) {
         let has_batch = frames.iter().any(|frame| frame.kind == FrameKind::Batch);
         self.frames.append(frames);
+        let earlier_wait_end = self.wait_end.take();
         let Some(batch_time) = batch_time.filter(|_| !has_batch) else {
             // The votes need not wait for the packets of the reads, which are a third of the write.
             self.frames.sort_by_key(|frame| frame.kind == FrameKind::Read);
             return frames.append(&mut self.frames);
         };
-        let wait_end = batch_time + MAX_VERIFICATION_WAIT;
+        let wait_end = earlier_wait_end.unwrap_or(batch_time + MAX_VERIFICATION_WAIT);
         let is_imminent = (batch_time..wait_end).contains(&timer.now);
         let others = self
             .frames
@@ -41,7 +44,7 @@ impl DeferredFrames {
         let mut recipients = others.fold(ValidatorSet::default(), |set, f| set | f.validators);
         if is_imminent && !recipients.is_empty() {
             timer.arm_timeout(wait_end);
-            recipients = ValidatorSet::default();
+            (self.wait_end, recipients) = (Some(wait_end), ValidatorSet::default());
         }
         // A validator that gets a write anyway gets its deferred frames in it, and in their order.
         self.frames.retain_mut(|frame| {

@@ -3,6 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use quorumpay_client::{Operation, driver::TransferClass};
+use quorumpay_gateway::ClientId;
 use quorumpay_protocol::{
     Sequence, ValidatorIndex,
     message::Request,
@@ -10,7 +11,7 @@ use quorumpay_protocol::{
     testing::TestNetwork,
 };
 
-use crate::simulation::{HONEST_CLIENT, Simulation};
+use crate::simulation::{HONEST_CLIENT, Simulation, build_submission};
 
 fn start_simulation(batch_delay_ms: u64) -> Simulation {
     Simulation::start_with_batch_delay(Duration::from_millis(batch_delay_ms))
@@ -152,6 +153,22 @@ fn read_waits_at_most_3_ms_for_the_verification_of_payments() {
     simulation.run_until_idle();
     // The round trip takes 2 ms.
     assert_eq!(simulation.replies[&tag].0.as_millis(), 3 + 2);
+}
+
+#[test]
+fn read_waits_for_no_series_of_verifications_without_a_batch() {
+    let mut simulation = start_simulation(10);
+    simulation.verification_delay_ms = 2;
+    let mut forgery = simulation.cluster.test.sign_transfer(0, 0, &[(1, 1)]);
+    forgery.signature[0] ^= 1;
+    let tag = submit_read(&mut simulation);
+    for client in 1..50 {
+        simulation.submit_operation(ClientId(client), build_submission(forgery.clone()));
+        simulation.run_for(1);
+    }
+    simulation.run_until_idle();
+    // Its own job, the wait and the round trip.
+    assert_eq!(simulation.replies[&tag].0.as_millis(), 2 + 3 + 2);
 }
 
 #[test]
