@@ -15,6 +15,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Why votes are Ed25519](vote-signatures.md)
 - [Thrifty voting](thrifty-voting.md)
 - [Address prefixes](address-prefixes.md)
+- [One hint for two coordinates](summed-hints.md)
 - [Access to private data, and the cost of queries](access.md)
 - [The opening fee](opening-fee.md)
 - [Validators sign the opening fee](signed-opening-fee.md)
