@@ -11,7 +11,7 @@ use std::{
     collections::HashMap,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -90,6 +90,8 @@ pub(crate) struct Accounts {
     workers: Vec<Mutex<Workers>>,
     max_worker_count: usize,
     worker_permits: Arc<Semaphore>,
+    /// Whether stored payments wait for a permit. No payment is accepted meanwhile, so that busy accounts release theirs.
+    is_resumption_waiting: AtomicBool,
     /// The payments in calls and in the workers' queues.
     pending_total: Arc<AtomicUsize>,
     worker_gauge: Gauge,
@@ -117,6 +119,7 @@ impl Accounts {
             workers: (0..PARTITION_COUNT).map(|_| Mutex::default()).collect(),
             max_worker_count,
             worker_permits: Semaphore::new(max_worker_count.min(Semaphore::MAX_PERMITS)).into(),
+            is_resumption_waiting: AtomicBool::new(false),
             pending_total: Arc::default(),
             worker_gauge: gauge!("quorumpay_wallet_service_active_accounts"),
         }
@@ -157,6 +160,9 @@ impl Accounts {
             let detail = format!("this instance holds {MAX_PENDING_PAYMENTS} pending payments");
             return Err(ServiceError::new(ErrorCode::Overloaded, detail));
         }
+        if pending_count.is_some() && self.is_resumption_waiting.load(Relaxed) {
+            return Err(self.build_limit_error());
+        }
         let (responder, answer) = oneshot::channel();
         self.start_worker(account, Some(Call { command, responder, pending_count }), None)?;
         Ok(answer)
@@ -167,7 +173,21 @@ impl Accounts {
         if self.workers[usize::from(compute_partition(account))].lock().contains_key(account) {
             return Ok(());
         }
-        self.start_worker(account, None, self.worker_permits.clone().acquire_owned().await.ok())
+        let mut permit = self.worker_permits.clone().try_acquire_owned().ok();
+        if permit.is_none() {
+            self.is_resumption_waiting.store(true, Relaxed);
+            permit = self.worker_permits.clone().acquire_owned().await.ok();
+            self.is_resumption_waiting.store(false, Relaxed);
+        }
+        self.start_worker(account, None, permit)
+    }
+
+    fn build_limit_error(&self) -> ServiceError {
+        let detail = format!(
+            "this instance has {} active accounts (`max_active_accounts`)",
+            self.max_worker_count
+        );
+        ServiceError::new(ErrorCode::Overloaded, detail)
     }
 
     /// Starts the worker of `account` unless it runs, and passes it `call`.
@@ -181,13 +201,7 @@ impl Accounts {
         let mut task = None;
         if !workers.contains_key(account) {
             let permit = permit.map_or_else(|| self.worker_permits.clone().try_acquire_owned(), Ok);
-            let permit = permit.map_err(|_| {
-                let detail = format!(
-                    "this instance has {} active accounts (`max_active_accounts`)",
-                    self.max_worker_count
-                );
-                ServiceError::new(ErrorCode::Overloaded, detail)
-            })?;
+            let permit = permit.map_err(|_| self.build_limit_error())?;
             let (sender, inbox) = mpsc::unbounded_channel();
             workers.insert(account.into(), sender);
             task = Some(self.clone().run_worker(account.to_owned(), inbox, permit));
