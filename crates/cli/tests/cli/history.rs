@@ -413,6 +413,25 @@ async fn known_issue_only_indexer_omits_a_credit_in_part_of_a_very_long_history(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an indexer falsifies the totals of a long history")]
+async fn known_issue_falsified_totals_of_a_very_long_history_have_only_a_notice() {
+    let (_test, shell, url) = start_with_long_history().await;
+    let url = start_editing_indexer(&url, |path, body| {
+        if !path.contains("/counts") {
+            body["days"] = json!([]);
+        }
+    });
+    let command = format!("wallet totals --wallet payee --indexer {url}");
+    let output = shell.build_command(&command).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() || stderr.contains("not verified"), "{stderr}");
+    assert!(
+        !output.status.success(),
+        "known issue: an indexer falsifies the totals of a long history"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn new_credit_does_not_make_up_for_an_omitted_one() {
     let (test, shell) = start_cluster(None).await;
     test.settle_transfer(test.keys.sign_transfer(0, 0, &[(1, 1)])).await;

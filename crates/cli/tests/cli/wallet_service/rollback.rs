@@ -372,6 +372,22 @@ async fn known_issue_snapshot_of_the_whole_machine_makes_a_failed_payment() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a lost key is a new key")]
+async fn known_issue_repeat_after_a_restore_makes_a_payment_that_has_failed_in_the_lost_part() {
+    let mut service = TestService::start(1, None).await;
+    service.copy_store(None, false).await;
+    let mut payment = service.build_payment("user-7", "order", "1000001");
+    payment["recipient"] = service.get_address(6).into();
+    assert_eq!(service.make_payment(&payment).await["status"], "failed");
+    service.copy_store(None, true).await;
+    service.restore_store().await;
+    assert_eq!(service.pay_order("credit").await, "final");
+    service.wait_for_balance("user-7", "1000001.000000").await;
+    let status = service.make_payment(&payment).await["status"].clone();
+    assert_ne!(status, "final", "known issue: a lost key is a new key");
+}
+
+#[tokio::test]
 async fn refused_restore_does_not_stop_a_current_account() {
     let service = TestService::start(1, None).await;
     assert_eq!(service.pay_order("first").await, "final");
