@@ -16,8 +16,8 @@ use crate::PruningWait;
 
 pub enum Event {
     Request(IncomingRequest),
-    /// A request of the public that the host has refused as `overloaded`.
-    Shed(Request),
+    /// Requests of the public that the host has refused as `overloaded`.
+    Shed(Vec<Request>),
     /// The connection is closed, and sends no further request.
     Disconnected(ConnectionId),
     /// The result of [`Job::run`].

@@ -17,7 +17,7 @@ use quorumpay_transport::{
 use tokio::{
     runtime::{Handle, Runtime},
     sync::watch,
-    task::{unconstrained, yield_now},
+    task::{coop::consume_budget, unconstrained, yield_now},
 };
 
 use super::{
@@ -41,6 +41,8 @@ use crate::{
 
 /// A relay keeps several full record lists in flight. A client further behind is disconnected.
 const MAX_QUEUED_REPLY_BYTES: usize = 16 << 20;
+/// A slow state machine takes only a few thousand inputs of unlisted connections per second, which is less than a flood.
+const MAX_SHED_REQUESTS_PER_EVENT: usize = 64;
 
 thread_local! {
     /// The certificates of the listed gateways that this thread serves.
@@ -173,7 +175,7 @@ impl Connections {
         let mut source = session.get_configured_source();
         let RequestSource { connection, role, .. } = source;
         let mut throttle = Throttle::new(self.side_budget.clone());
-        let mut pacer = FloodPacer::default();
+        let (mut pacer, mut shed_requests) = (FloodPacer::default(), Vec::new());
         let requested_transfers = monitoring::get_requested_transfer_counter(role);
         let budget = match role {
             Role::Public => self.public_frame_budget.clone(),
@@ -184,6 +186,9 @@ impl Connections {
             let queued_frame =
                 (throttle.is_active() || pacer.is_flooding()).then(poll_frame).flatten();
             let was_queued = queued_frame.is_some();
+            if !was_queued || shed_requests.len() >= MAX_SHED_REQUESTS_PER_EVENT {
+                report_shed_requests(inbox, &mut shed_requests).await;
+            }
             let frame = match queued_frame {
                 Some(result) => result?,
                 None => {
@@ -202,10 +207,9 @@ impl Connections {
                     && let Ok(Envelope::<Request> { body, .. }) = codec::decode(&frame)
                 {
                     pacer.record_request(&body);
-                    if body.get_batch().is_some() {
-                        inbox.send(Input::Event(Event::Shed(body))).await.ok();
-                    }
+                    shed_requests.extend(body.get_batch().is_some().then_some(body));
                 }
+                consume_budget().await;
                 continue;
             }
             let permit = budget.acquire_permit(&frame).await;
@@ -219,9 +223,11 @@ impl Connections {
                 && throttle.try_shed_excess(frame.len())
             {
                 refusals.push_id(request.id);
-                inbox.send(Input::Event(Event::Shed(request.body))).await.ok();
+                shed_requests.push(request.body);
+                consume_budget().await;
                 continue;
             }
+            report_shed_requests(inbox, &mut shed_requests).await;
             if let Some(batch) = request.body.get_batch() {
                 requested_transfers.increment(batch.transfers.len() as u64);
                 if role == Role::Public {
@@ -305,5 +311,11 @@ impl Connections {
             self.senders
                 .send_responses(group[0].connection, group.iter().map(|reply| &reply.response));
         }
+    }
+}
+
+async fn report_shed_requests(inbox: &Inbox, requests: &mut Vec<Request>) {
+    if !requests.is_empty() {
+        inbox.send(Input::Event(Event::Shed(std::mem::take(requests)))).await.ok();
     }
 }

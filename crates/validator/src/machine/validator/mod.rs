@@ -149,7 +149,9 @@ impl Validator {
         self.context.now = now;
         match event {
             Event::Request(request) => self.admit_request(request),
-            Event::Shed(request) => self.shed_transfers.insert_request(now, &request),
+            Event::Shed(requests) => {
+                requests.iter().for_each(|request| self.shed_transfers.insert_request(now, request))
+            }
             Event::Disconnected(connection) => self.drop_queries(connection),
             Event::Completed(Completion(class, result)) => {
                 self.served_class = Some(class);
