@@ -26,17 +26,25 @@ and beyond 250 refusals per second it left a connection's requests unread in the
 
 4 validators, each throttled to a fifth of a core, 1 million accounts, 60,000 payments/s and 5,000 equivocations/s for 25 s, on four cores of a busy machine.
 
-| build | attacked slots | certified once |
-| --- | --: | --: |
-| before | 150,468 | 17,983 |
-| after | 150,468 | **0** |
+| build | certified of 150,468 slots, in 25 s | of 526,683, in 100 s |
+| --- | --- | --- |
+| Before | 17,983, 10,099, 23,242 | 120,315 |
+| The evidence, and the reading of backlogs | 0 | not run |
+| [Floods](../attack-cost.md) are shed after a backlog | not run | 5,154, 3,176 |
+| All validators serve the same sample of a flood | not run | 740, 8,049 |
+| A flood waits at most 200 ms for a turn | 0 | 7,639, 1,043 |
+| Shed requests reach the state machine in groups | 0 | 0, 0, 1,762 |
+| **Refusals wait for up to 20 s, and a small validator sheds less** | **0** | **0, 0, 0** |
+
+We first blamed the long runs on eviction alone. But the sockets held up to 8 MB of unread requests: the state machine took only about 3,000 shed ones per second, as single inputs.
+Once they were all read, their retries doubled the load, and the goodput fell from 25,800 to 15,800 payments/s in simultaneous runs. With the last row it is 26,100, against 25,800 before the fix.
 
 Tests: `conflicting_transfer_that_was_only_shed_prevents_completion`, and `shed_transfer_is_locked_only_if_it_is_valid_and_a_relay_queries_its_slot`.
-`endless_backlog_is_shed_in_bounded_parts_and_still_progresses` has the new bounds.
+`endless_backlog_is_shed_in_bounded_parts_and_still_progresses` has the new bounds. `known_issue_junk_displaces_a_shed_conflict` shows the limit.
 
 ## Cost and limits
 
-Up to 128 MiB of memory after an overload, and up to 3% of a core for each class that is being shed. A flooder's refusals come up to 5 s late.
+Up to 128 MiB of memory after an overload, and up to 6% of a core for each class that is being shed. A flooder's refusals come up to 20 s late.
 
-The promise cannot hold without limits, because a transfer that no validator remembers equals one that was never sent. The evidence is lost at a restart, beyond about 12,000 shed requests per second,
-and when 290,000 later transfers have displaced it. Anyone can cause the last two with forgeries. A transfer that only a gateway has shed reaches no validator. In every case, at most one half is certified.
+The promise cannot hold without limits, because a transfer that no validator remembers equals one that was never sent. The evidence is lost at a restart, beyond about 23,000 shed requests per second (fewer with under half a core),
+and when over 300,000 later transfers have displaced it. Relays can lag that far if every validator is overloaded for over a minute. Anyone can cause the last two with forgeries. A transfer that only a gateway has shed reaches no validator. In every case, at most one half is certified.

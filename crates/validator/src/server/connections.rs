@@ -284,6 +284,7 @@ impl Connections {
         loop {
             for id in refusals.take_ids().await {
                 self.reject_request(connection, id, Rejection::Overloaded);
+                consume_budget().await;
             }
         }
     }

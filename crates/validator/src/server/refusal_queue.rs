@@ -11,8 +11,8 @@ use tokio::{
 /// Each refusal delays its connection's next ones by this much, beyond a burst of 750.
 const DELAY_PER_REFUSAL: Duration = Duration::from_millis(4);
 const BURST_DURATION: Duration = Duration::from_secs(3);
-/// With the rate of shedding, this bounds all queues together to about 150,000 ids for each class.
-const MAX_DELAY: Duration = Duration::from_secs(5);
+/// With the rate of shedding, this bounds all queues together to about 500,000 ids for each class.
+const MAX_DELAY: Duration = Duration::from_secs(20);
 
 /// The ids of one connection's shed requests.
 #[derive(Default)]
@@ -55,7 +55,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn refusals_beyond_the_burst_delay_the_next_ones_up_to_the_maximum() {
         let queue = RefusalQueue::default();
-        for (count, expected_delay_s) in [(500, 0), (500, 0), (10_000, 1), (1, 5)] {
+        for (count, expected_delay_s) in [(500, 0), (500, 0), (10_000, 1), (1, 20)] {
             let start_time = Instant::now();
             (0..count).for_each(|id| queue.push_id(id));
             assert_eq!(queue.take_ids().await, Vec::from_iter(0..count));
