@@ -52,7 +52,8 @@ What is shed [remains evidence](bugs/shed-transfer-hides-a-conflict.md). Its ver
 - If an attacker also submits both transfers through gateways, one of those now usually arrives before the direct requests, and is certified. That is by reasoning. At 5,000 per second, 72% were certified before.
 - An attacker that spreads over 50 connections, or replays a certificate now and then, is served as before, within the [side budget](side-traffic-budget.md).
 - The attacker's 1,560 packets per second remain.
-- On validators with a fifth of a core, the attack still takes a third of the goodput: 26,100 against 39,600 payments/s, and 25,800 against 32,500 before, in one noisy run each.
+- On validators with a fifth of a core, the evidence makes the attack [dearer than before](bugs/shed-transfer-hides-a-conflict.md#result): 22,000 payments/s against 30,000, and about 35,000 without an attack.
+- One run each of `cluster-wallets`, with an intermediate build: the median validator's workers for direct votes, queries and its relay took 0.09, 0.06 and 0.03 cores, against 0.11, 0.05 and 0.07.
 
 ## Tried or rejected
 

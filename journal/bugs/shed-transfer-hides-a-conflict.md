@@ -34,17 +34,28 @@ and beyond 250 refusals per second it left a connection's requests unread in the
 | All validators serve the same sample of a flood | not run | 740, 8,049 |
 | A flood waits at most 200 ms for a turn | 0 | 7,639, 1,043 |
 | Shed requests reach the state machine in groups | 0 | 0, 0, 1,762 |
-| **Refusals wait for up to 20 s, and a small validator sheds less** | **0** | **0, 0, 0** |
+| Refusals wait for up to 20 s, and shedding gets an eighth of a small validator | 0 | 0, 0, 0, 0 |
 
 We first blamed the long runs on eviction alone. But the sockets held up to 8 MB of unread requests: the state machine took only about 3,000 shed ones per second, as single inputs.
 Once they were all read, their retries doubled the load, and the goodput fell from 25,800 to 15,800 payments/s in simultaneous runs. With the last row it is 26,100, against 25,800 before the fix.
+
+Longer runs showed that this still cost most of the goodput. The buffer's B-tree took a tenth of the CPU time, and a shed request costs several times its estimate on such a validator.
+So the final build has a hash table, and sheds for a sixteenth of its usage. These runs last 60 s, with 326,440 slots, at a load average of about 100 to 150. Each ran beside one of the old build.
+
+| build | certified | payments/s |
+| --- | --- | --- |
+| Before | 68,140, 70,249 | 29,400, 31,300 |
+| The last row above | 0 | 10,500 |
+| **Final** | **0, 43** | **23,100, 21,600** |
+
+On separate machines, `cluster-wallets` certified none of 375,398 slots, both before and with an intermediate build.
 
 Tests: `conflicting_transfer_that_was_only_shed_prevents_completion`, and `shed_transfer_is_locked_only_if_it_is_valid_and_a_relay_queries_its_slot`.
 `endless_backlog_is_shed_in_bounded_parts_and_still_progresses` has the new bounds. `known_issue_junk_displaces_a_shed_conflict` shows the limit.
 
 ## Cost and limits
 
-Up to 128 MiB of memory after an overload, and up to 6% of a core for each class that is being shed. A flooder's refusals come up to 20 s late.
+**Validators with a fifth of a core lose over a quarter of their goodput during the attack,** and just fail to read all of it. Up to 128 MiB of memory after an overload, and up to 6% of a core for each class that is being shed. A flooder's refusals come up to 20 s late.
 
-The promise cannot hold without limits, because a transfer that no validator remembers equals one that was never sent. The evidence is lost at a restart, beyond about 23,000 shed requests per second (fewer with under half a core),
+The promise cannot hold without limits, because a transfer that no validator remembers equals one that was never sent. The evidence is lost at a restart, beyond about 23,000 shed requests per second (times its usage, below one core),
 and when over 300,000 later transfers have displaced it. Relays can lag that far if every validator is overloaded for over a minute. Anyone can cause the last two with forgeries. A transfer that only a gateway has shed reaches no validator. In every case, at most one half is certified.

@@ -212,13 +212,13 @@ impl SideBudget {
         is_admitted
     }
 
-    /// Returns whether a request of `class` may be refused now, which takes `cpu_time`. Below half a core,
-    /// shedding gets an eighth of the validator's usage, because payments come before evidence.
+    /// Returns whether a request of `class` may be refused now, which takes `cpu_time`. Below one core,
+    /// shedding gets a sixteenth of the validator's usage, because payments come before evidence.
     pub fn try_shed(&self, class: SideClass, cpu_time: Duration) -> bool {
         let (allowance, now) = (&self.classes[class as usize].shedding, self.start_time.elapsed());
         let has_time = allowance.get_delay(now).is_zero();
         if has_time {
-            allowance.charge_time(now, cpu_time * self.weight_percent.load(Relaxed).max(200) / 200);
+            allowance.charge_time(now, cpu_time * self.weight_percent.load(Relaxed) / 100);
         }
         has_time
     }
@@ -308,8 +308,8 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn shedding_gets_an_eighth_of_the_usage_below_half_a_core() {
-        for (core_count, expected) in [(0.125, 1.0 / 64.0), (0.5, 0.0625), (4.0, 0.0625)] {
+    async fn shedding_gets_a_sixteenth_of_the_usage_below_one_core() {
+        for (core_count, expected) in [(0.25, 1.0 / 64.0), (1.0, 0.0625), (4.0, 0.0625)] {
             let (budget, mut share) = (SideBudget::default(), 0.0);
             budget.set_core_count(core_count);
             for _ in 0..10_000 {

@@ -5,7 +5,7 @@
 //! that is a delayed request. A forgery is dropped then, and so can only evict other entries.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{HashMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -32,7 +32,7 @@ const MAX_OUTPUTS_PER_S: usize = 25_000;
 const MAX_AGE: Duration = Duration::from_secs(300);
 /// One of two different transfers conflicts with any lock.
 const MAX_TRANSFERS_PER_SLOT: usize = 2;
-/// A slot's entry, in nodes that are half full.
+/// A slot's entry, in a table that is half full.
 const SLOT_BYTES: usize = 2 * size_of::<(Slot, Vec<SignedTransfer>)>();
 
 /// Shed transfers with valid signatures, and the slot queries that wait for their locks.
@@ -43,8 +43,8 @@ pub(crate) struct VerifiedShedTransfers {
 }
 
 pub(crate) struct ShedTransfers {
-    /// No list is empty.
-    transfers: BTreeMap<Slot, Vec<SignedTransfer>>,
+    /// No list is empty. Never iterated.
+    transfers: HashMap<Slot, Vec<SignedTransfer>>,
     /// The time at which each slot was added, oldest first. It stays here after a query has taken its transfers.
     arrivals: VecDeque<(Duration, Slot)>,
     /// Of `transfers`.
@@ -93,6 +93,7 @@ impl ShedTransfers {
         }
         if self.arrivals.is_empty() {
             self.arrivals.shrink_to_fit();
+            self.transfers.shrink_to_fit();
         }
     }
 
