@@ -7,7 +7,7 @@
 **Cause.** A wallet abandons a signed payment whose slot a newer copy has used, and never signs it again. The service ended it only if it had a stored cancellation.
 
 **Fix.** After a rollback, a repeat ends it as `expired` if its time has passed, and otherwise as `cancelled`, once the account's whole history is imported and lacks it.
-After `accept_missing_history` it stays `indeterminate`, because a forgotten transfer may be its own. The account stores that flag.
+After `accept_missing_history` it stays `indeterminate`, because a forgotten transfer may be its own. The account stores that flag, which [was later inverted](paid-service-payment-is-reported-as-cancelled.md).
 
 **Test.** `signed_payment_that_has_expired_in_the_lost_part_ends_as_expired`.
 

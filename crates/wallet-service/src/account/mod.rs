@@ -138,6 +138,7 @@ impl Accounts {
         let address = self.load_key(name).await?.key.get_address();
         let mut view = StoreView::default();
         initialize_store(&mut view, address, KeyOrigin::Generated)?;
+        view.set_tracked_history(true)?;
         Ok(AccountRecord {
             name: name.into(),
             address: self.network.format_address(&address),

@@ -60,7 +60,7 @@ impl Worker<'_> {
                 self.import_history().await?;
                 if options.accept_missing_history {
                     if self.machine.get_progress().missing_transfer_count > 0 {
-                        self.view.record_forgotten_history()?;
+                        self.view.set_tracked_history(false)?;
                     }
                     self.machine.accept_missing_history();
                 }

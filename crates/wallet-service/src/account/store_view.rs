@@ -23,8 +23,9 @@ use crate::{
 const CACHED_ENTRIES_PER_PAYMENT: usize = 16;
 /// An entry of the state that is the service's own. The wallet numbers its keys from 0.
 const ROLLBACK_TAG: u8 = u8::MAX;
-/// Another such entry, which exists once the account has accepted that transfers are missing.
-const FORGOTTEN_HISTORY_TAG: u8 = u8::MAX - 1;
+/// Another such entry, which exists from the account's creation until it accepts that transfers are missing.
+/// An account of release 0.5.0 lacks it, because that release did not record such an acceptance.
+const TRACKED_HISTORY_TAG: u8 = u8::MAX - 2;
 /// Followed by the key of a payment whose cancellation the wallet may have forgotten. Large commits use the tag above.
 const CANCELLATION_TAG: u8 = u8::MAX - 1;
 
@@ -119,13 +120,14 @@ impl StoreView {
         }
     }
 
-    pub fn has_forgotten_history(&self) -> bool {
-        self.0.lock().state.contains_key(&FORGOTTEN_HISTORY_TAG)
+    /// Returns whether every transfer of the account is known to be either stored or counted as missing.
+    pub fn has_tracked_history(&self) -> bool {
+        self.0.lock().state.contains_key(&TRACKED_HISTORY_TAG)
     }
 
-    pub fn record_forgotten_history(&mut self) -> Result<(), WalletError> {
-        Ok(self
-            .commit_batch(&WriteBatch::from([(vec![FORGOTTEN_HISTORY_TAG], Some(Vec::new()))]))?)
+    pub fn set_tracked_history(&mut self, is_tracked: bool) -> Result<(), WalletError> {
+        let entry = (vec![TRACKED_HISTORY_TAG], is_tracked.then(Vec::new));
+        Ok(self.commit_batch(&WriteBatch::from([entry]))?)
     }
 
     /// Keeps the cancellation of `key` for the time when the wallet queues that payment again.
@@ -181,6 +183,26 @@ impl StoreView {
             && contents.missing_keys.is_empty()
         {
             contents.cached.clear();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn history_is_tracked_only_while_the_stored_state_records_that() {
+        let is_tracked = |view: &StoreView| {
+            StoreView::decode_state(&view.encode_state()).unwrap().has_tracked_history()
+        };
+        // Release 0.5.0 has stored no entry about the history, also after `accept_missing_history`.
+        let mut view = StoreView::default();
+        view.set_rollback(Rollback { id: 1, is_accepted: true });
+        assert!(!is_tracked(&view));
+        for expected in [true, false] {
+            view.set_tracked_history(expected).unwrap();
+            assert_eq!(is_tracked(&view), expected);
         }
     }
 }

@@ -334,7 +334,7 @@ impl<'a> Worker<'a> {
                 if has_cancellation {
                     results.push((key.clone(), Err(WalletError::Cancelled(key.clone()))));
                 } else if self.view.get_rollback() != Rollback::NONE
-                    && !self.view.has_forgotten_history()
+                    && self.view.has_tracked_history()
                     && machine.get_progress().missing_transfer_count == 0
                 {
                     self.payments.end_abandoned_payment(&key)?;
