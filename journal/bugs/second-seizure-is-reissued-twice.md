@@ -12,4 +12,4 @@ After a credit of 30, `recover --earlier-reissues 100` said to omit the option, 
 
 **Tests.** `second_seizure_after_a_discarded_one_counts_the_former_treasury`, `second_seizure_under_the_same_treasury_needs_no_earlier_sum`.
 
-**Limits.** A configuration of 0.5.0 lists nothing, and no draft lists a seizure that follows it. `submit` cannot refuse for that, because a thief with the seizing keys could then block it for ever.
+**Limits.** [A configuration of 0.5.0 lists nothing](seizure-ended-by-0.5.0-is-reissued-twice.md), and no draft lists a seizure that follows it. `submit` cannot refuse for that, because a thief with the seizing keys could then block it for ever.

@@ -25,6 +25,7 @@ use crate::{
     Error, OrderIndex, Proposal,
     baseline::list_valid_lists,
     connections::{Connections, ExchangeResult},
+    history::has_unknown_history,
     list_order_lists,
 };
 
@@ -83,6 +84,7 @@ impl IssuerClient {
             NetworkEntry::IssuerConfig(signed) => {
                 let mut history = signed.config.history.iter();
                 signed.config.baseline.iter().any(is_seizure)
+                    || has_unknown_history(&signed.config)
                     || history.any(|history| history.may_have_former_reissue(address, payer))
             }
             NetworkEntry::Orders(signed) => {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use quorumpay_protocol::{
     Address, NetworkEntryTable,
     codec::get_encoded_length,
-    issuer::{MAX_BASELINE_BYTES, OrderList, OrderState, OrderTable, SeizureHistory},
+    issuer::{IssuerConfig, MAX_BASELINE_BYTES, OrderList, OrderState, OrderTable, SeizureHistory},
 };
 
 /// Returns the history for a successor of the configurations in `table`, within the space that `baseline` leaves.
@@ -31,7 +31,15 @@ pub(crate) fn draft_history(table: &NetworkEntryTable, baseline: &[OrderList]) -
     history
 }
 
+/// Returns whether `config` has discarded the earlier seizures without listing them, as one of release 0.5.0 does.
+pub(crate) fn has_unknown_history(config: &IssuerConfig) -> bool {
+    config.number > 1 && config.keeps_seizures_from.is_none() && config.history.is_none()
+}
+
 fn list_ended_seizures(orders: &OrderTable, kept: &BTreeSet<Address>) -> Option<Vec<Address>> {
+    if orders.iter_configs().any(has_unknown_history) {
+        return None;
+    }
     let mut ended = BTreeSet::from_iter(orders.iter_seized());
     for history in orders.iter_configs().filter_map(|config| config.history.as_ref()) {
         ended.extend(history.ended_seizures.as_ref()?);
@@ -42,10 +50,9 @@ fn list_ended_seizures(orders: &OrderTable, kept: &BTreeSet<Address>) -> Option<
 fn find_sole_treasury(orders: &OrderTable) -> Option<Address> {
     let treasury = *orders.get_config()?.1.treasuries.first()?;
     let is_sole = orders.iter_configs().all(|config| {
-        let is_first_or_keeping = config.number == 1 || config.keeps_seizures_from.is_some();
         config.treasuries.first() == Some(&treasury)
-            && (config.history.as_ref())
-                .map_or(is_first_or_keeping, |history| history.sole_treasury == Some(treasury))
+            && !has_unknown_history(config)
+            && config.history.as_ref().is_none_or(|history| history.sole_treasury == Some(treasury))
     });
     is_sole.then_some(treasury)
 }

@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, fs, time::Duration};
 
 use quorumpay_harness::{cluster::ClusterOptions, faults::disk::wipe_data};
-use quorumpay_issuer::{Error, IssuerClient, IssuerFile};
+use quorumpay_issuer::{Discard, Error, IssuerClient, IssuerFile};
 use quorumpay_protocol::{
-    Amount, NetworkEntry, Sequence,
+    Amount, NetworkEntry, NetworkId, Sequence, codec,
     message::{RefusalReason, Request, Response},
     proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer},
     recovery::Phase,
@@ -282,6 +282,35 @@ fn new_treasury_counts_the_reissues_of_the_former_one() {
         let result = shell.run_command(&format!("{recover} --earlier-reissues 10"));
         assert_eq!(result["reissued"], expected);
     }
+}
+
+#[test]
+fn configuration_without_a_history_requires_the_earlier_sum() {
+    let shell = Shell::start_devnet();
+    let [lost, successor] = ["lost", "successor"].map(|name| shell.create_funded_wallet(name, 10));
+    let recipient = shell.create_funded_wallet("new", 1);
+    let recover = format!("issuer recover {lost} --to {recipient} {KEYS} --reference case-14");
+    shell.run_command(&format!("{recover} {TREASURY}"));
+    let configure = build_configure_command(&shell, &successor);
+    shell.run_command(&format!("{configure} --discard all --output next"));
+    // Release 0.5.0 drafts the same proposal without `history`.
+    type ProposalFile = ([u8; 5], NetworkId, Vec<NetworkEntry>, Vec<[u8; 32]>, Discard);
+    let path = shell.get_path("next");
+    let mut file: ProposalFile = codec::decode(&fs::read(&path).unwrap()).unwrap();
+    let NetworkEntry::IssuerConfig(signed) = &file.2[0] else { panic!("expected a configuration") };
+    let mut signed = quorumpay_protocol::issuer::SignedConfig::clone(signed);
+    signed.config.history = None;
+    file.2[0] = NetworkEntry::IssuerConfig(signed.into());
+    fs::write(path, codec::encode(&file)).unwrap();
+    shell.run_command(&format!("issuer submit next {}", approve_config(&shell, "next")));
+    let recover = format!("{recover} --wallet successor");
+    assert!(shell.expect_error(11, &recover).contains("--earlier-reissues"));
+    // A later history does not claim that no seizure has ended.
+    shell.run_command(&format!("{configure} --discard all --output last"));
+    shell.run_command(&format!("issuer submit last {}", approve_config(&shell, "last")));
+    assert!(shell.expect_error(11, &recover).contains("--earlier-reissues"));
+    let result = shell.run_command(&format!("{recover} --earlier-reissues 10"));
+    assert_eq!(result["reissued"], "0.000000");
 }
 
 #[test]

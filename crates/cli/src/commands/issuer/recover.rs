@@ -222,13 +222,13 @@ fn check_former_sum(
         (true, Some(sum)) => Ok(sum),
         (true, None) => {
             let memo = Reissue::new(client.get_network(), &address).get_memo().to_owned();
-            let problem = "the account was seized under an earlier configuration, whose first treasury may have been another";
+            let problem = "the account may have been seized under an earlier configuration, whose first treasury may have been another";
             Err(CommandError::new(ErrorKind::NotConfirmed, problem).with_note(format!(
                 "Pass --earlier-reissues with the sum of the former treasuries' payments with the memo {memo:?}, or 0. Leave out this treasury's"
             )))
         }
         (false, None | Some(Amount::ZERO)) => Ok(Amount::ZERO),
-        // A configuration of release 0.5.0 may have ended an earlier seizure, and does not list it.
+        // A configuration does not list a seizure that was ordered after its draft.
         (false, Some(sum)) if client.has_dropped_config() => Ok(sum),
         (false, Some(_)) => Err(CommandError::new(
             ErrorKind::InvalidInput,
