@@ -16,7 +16,8 @@ const MAX_REPAIR_INTERVAL: Duration = Duration::from_secs(300);
 /// Ends the cursor of a feed from `oldest` that has started after expired credits, because the first indexer
 /// has failed. That indexer then starts from `oldest` again, unless a credit after the cursor has expired there.
 /// Its own cursor replaces this one only once it is complete up to the same time, because the other indexer
-/// refuses an earlier time, and may have a credit that the first lacks.
+/// refuses an earlier time, and may have a credit that the first lacks. An indexer that follows fewer validators
+/// than a quorum is never complete, so its cursor replaces this one once its stream has caught up without a gap.
 const LATE_START_SUFFIX: &str = "-late";
 
 /// The connections to one or more indexers, which `index` selects, and the clocks.
@@ -271,8 +272,15 @@ impl<S: FeedSource> FailoverReader<S> {
         self.own_cursors[self.indexer_index] = Some(cursor);
         let is_late_start = match late_cursor {
             Some(late) => {
-                let is_behind =
-                    event.has_missing_credits || cursor.complete_time_ms < late.complete_time_ms;
+                let has_caught_up = match event.payments.last() {
+                    Some(last) => last.indexed_at.as_millisecond() >= late.complete_time_ms as i64,
+                    // A stream can start with an empty event.
+                    None => connection.has_delivered,
+                };
+                let is_never_complete =
+                    cursor.complete_time_ms == 0 && event.is_current && has_caught_up;
+                let is_behind = event.has_missing_credits
+                    || (cursor.complete_time_ms < late.complete_time_ms && !is_never_complete);
                 cursor = if is_behind { late } else { cursor };
                 is_behind
             }

@@ -182,3 +182,13 @@ fn late_cursor_is_presented_only_after_the_stream_from_oldest_has_started() {
     read_events(&mut reader, 1);
     assert_eq!(*reader.source.requests.lock(), [(0, None), (1, Some(cursor))]);
 }
+
+#[test]
+fn late_cursor_ends_at_a_current_first_indexer_that_is_never_complete() {
+    let late = build_cursor(7, 900) + LATE_START_SUFFIX;
+    let connections = vec![vec![build_event(1, 0), build_event(2, 0)], vec![build_event(9, 0)]];
+    let events = read_events(&mut create_reader(Some(late.clone()), connections), 2);
+    let states =
+        Vec::from_iter(events.into_iter().map(|each| (each.cursor, each.has_missing_credits)));
+    assert_eq!(states, [(late, true), (build_cursor(2, 0), false)]);
+}
