@@ -24,4 +24,4 @@ The first three and the index were rejected on paper.
 **Cost.** The proof replaces the last read of a true refusal. The first version read once more, and simulator seed 5222, whose state queries took 3 s each, then ran out of time. Anyone can read the sum of an address's late credits, seconds before its balance shows them. Refusals take 25 s if no quorum gives the proof:
 for a withheld account, or while over 65,536 outputs are late. Wallets must upgrade after validators and gateways.
 
-**What remains.** A timeout of at most 1 s still ends with `insufficient_funds`. The proof omits a payer that has equivocated, and a restarted validator omits the locks that it had archived.
+**What remains.** The proof omits a payer that has equivocated. [A deadline](deadline-refuses-a-final-credit.md) and [a restart](restart-hides-late-credits.md) needed further fixes.

@@ -184,14 +184,14 @@ impl LedgerLoader {
                 SnapshotItem::Format1Slot(account, slot) => {
                     let slot = slot.to_packed(&local.locks.fingerprint_key);
                     let slot = slot.ok_or(Inconsistency::InvalidArchivedSlot(account))?;
-                    local.locks.set_archived_slot(accounts, check_index(account)?, slot);
+                    local.locks.load_archived_slot(accounts, check_index(account)?, slot);
                 }
                 SnapshotItem::FingerprintKey(key) => local.locks.fingerprint_key = key,
                 SnapshotItem::TruncatedSlot(account, slot) => {
-                    local.locks.set_archived_slot(accounts, check_index(account)?, slot.into());
+                    local.locks.load_archived_slot(accounts, check_index(account)?, slot.into());
                 }
                 SnapshotItem::ArchivedSlot(account, slot) => {
-                    local.locks.set_archived_slot(accounts, check_index(account)?, slot);
+                    local.locks.load_archived_slot(accounts, check_index(account)?, slot);
                 }
                 SnapshotItem::SlotEntries(account, entries) => {
                     let slot = local.locks.get_archived_slot(accounts, check_index(account)?);

@@ -39,3 +39,9 @@ fn merged_report_depends_on_the_seeds_and_not_on_the_thread_count() {
     assert_eq!(report, run_on_pool(3, 0..4));
     assert_ne!(report.trace_hash, run_on_pool(3, 0..3).trace_hash);
 }
+
+/// A wallet with an empty queue decides a revoked slot, stores a payment, and restarts before the slot is closed.
+#[test]
+fn own_cancellation_blocks_no_payment_that_was_stored_during_the_revocation() {
+    run_seeds(7_906..7_907).unwrap_or_else(|failure| panic!("{failure}"));
+}

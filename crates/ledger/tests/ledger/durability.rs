@@ -495,3 +495,32 @@ fn account_count_beyond_the_size_of_the_snapshot_is_an_error_before_any_allocati
     let result = loader.load_snapshot_chunk(&chunk);
     assert!(matches!(result, Err(LoadError::Inconsistent(Inconsistency::TooManyAccounts { .. }))));
 }
+
+#[test]
+fn archived_lock_of_a_snapshot_leaves_late_credits_unbounded_until_it_is_old() {
+    let network = TestNetwork::new(4, &[100; 2]);
+    let mut ledger = create_ledger(&network);
+    vote_on(&mut ledger, &[network.sign_transfer(0, 0, &[(1, 7)])]);
+    ledger.archive_old_locks(Duration::MAX);
+    ledger.take_changes();
+    let mut ledger = rebuild_ledger(&network, &take_snapshot(&mut ledger, 0), &[]);
+    let (start_time, recipient) = (Duration::from_secs(1_000), TestNetwork::derive_address(1));
+    assert_eq!(ledger.list_late_credits(start_time).get_total(&recipient), Amount(u64::MAX));
+    let end_time = start_time + quorumpay_protocol::preflight::MAX_LATE_LOCK_AGE;
+    assert_eq!(ledger.list_late_credits(end_time).get_total(&recipient), Amount::ZERO);
+}
+
+#[test]
+fn loaded_lock_is_a_late_credit_from_the_first_tick() {
+    let network = TestNetwork::new(4, &[100; 2]);
+    let mut ledger = create_ledger(&network);
+    vote_on(&mut ledger, &[network.sign_transfer(0, 0, &[(1, 7)])]);
+    ledger.take_changes();
+    let mut ledger = rebuild_ledger(&network, &take_snapshot(&mut ledger, 0), &[]);
+    for (seconds, total) in [(1_000, 7), (1_002, 7), (1_024, 7), (1_025, 0)] {
+        let now = Duration::from_secs(seconds);
+        ledger.archive_old_locks(now);
+        let credits = ledger.list_late_credits(now);
+        assert_eq!(credits.get_total(&TestNetwork::derive_address(1)), Amount(total));
+    }
+}

@@ -13,7 +13,7 @@ use quorumpay_protocol::{
 use rand::Rng;
 
 use super::{Action, InFlight, QueueEnds, State, WalletMachine, payment_state::PaymentEvent};
-use crate::{FailedPayment, Payment, Store, WalletError, payment::FailureCause};
+use crate::{Store, WalletError, payment::FailureCause};
 
 /// Covers the payer's gateway delivering a certificate, and a relay delivering one that it has missed.
 pub const CREDIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,11 +49,6 @@ struct Shortfall {
     balance: Amount,
     /// The highest balance that does not cover the first payment.
     max_unfunded_balance: Amount,
-    /// The fee of the first payment, and its number if it is provisional.
-    opening_fee: Amount,
-    first_number: Option<u64>,
-    /// The number of the first provisional payment that arrived after the read began.
-    provisional_end: u64,
 }
 
 impl FundsCheck {
@@ -98,17 +93,6 @@ impl FundsCheck {
     pub fn is_awaiting_late_credit(&self) -> bool {
         self.wait.is_some_and(|wait| wait.has_late_credit && wait.shortfall.is_some())
     }
-
-    /// Returns the refusal that the provisional `payment` with `number` was waiting for, if any.
-    fn find_shortfall(&self, number: u64, payment: &Payment) -> Option<WalletError> {
-        let Shortfall { balance, opening_fee, first_number, provisional_end, .. } =
-            self.wait.filter(|wait| !wait.has_late_credit)?.shortfall?;
-        let opening_fee = if first_number == Some(number) { opening_fee } else { Amount::ZERO };
-        let is_unfunded = Some(payment.output.amount) > balance.checked_sub(opening_fee);
-        let cause = FailureCause::InsufficientFunds { opening_fee, balance };
-        (number < provisional_end && is_unfunded)
-            .then(|| FailedPayment { payment: payment.clone(), cause, expires_at: None }.to_error())
-    }
 }
 
 impl<S: Store> WalletMachine<S> {
@@ -135,16 +119,7 @@ impl<S: Store> WalletMachine<S> {
             if is_stored && self.promote_waiting_payments(balance) {
                 return;
             }
-            let first_number =
-                self.state.queue.get_provisional().get_first_number().filter(|_| !is_stored);
-            let provisional_end = queue_ends.provisional;
-            let shortfall = Shortfall {
-                balance,
-                max_unfunded_balance,
-                opening_fee,
-                first_number,
-                provisional_end,
-            };
+            let shortfall = Shortfall { balance, max_unfunded_balance };
             if let Some(time) =
                 self.funds_check.delay_refusal(now, &self.state, queue_ends, shortfall)
             {
@@ -202,12 +177,10 @@ impl<S: Store> WalletMachine<S> {
         !keys.is_empty()
     }
 
-    /// Ends the provisional payments whose deadline has passed. That also ends their wait for a credit.
+    /// Ends the provisional payments whose deadline has passed. That is no refusal, because a final credit may cover them.
     pub(super) fn end_overdue_payments(&mut self, now: Duration) {
-        while let Some((number, payment)) = self.state.queue.get_provisional().find_expired(now) {
-            let error = self.funds_check.find_shortfall(number, payment).unwrap_or_else(|| {
-                WalletError::new_expired(self.get_retry_reason(), self.get_copy_status())
-            });
+        while let Some((_, payment)) = self.state.queue.get_provisional().find_expired(now) {
+            let error = WalletError::new_expired(self.get_retry_reason(), self.get_copy_status());
             self.state.apply_to_provisional(&payment.key.clone(), PaymentEvent::TimeOut(error));
         }
     }

@@ -86,13 +86,15 @@ fn cancellation_does_not_shorten_the_wait_of_a_later_payment() {
 }
 
 #[test]
-fn deadline_ends_the_wait_with_a_refusal() {
+fn deadline_ends_the_wait_without_a_refusal() {
     test_both_modes(|mut model, mut machine| {
         for key in ["a", "b"] {
             machine.enqueue_with_deadline(&build_payment(key, 500), CREDIT_TIMEOUT / 4).unwrap();
         }
         for (_, result) in collect_results(&mut model, &mut machine, 2) {
-            assert!(matches!(result, Err(WalletError::InsufficientFunds { .. })), "{result:?}");
+            let is_timeout =
+                matches!(result, Err(WalletError::NotSent(_) | WalletError::Unavailable(_)));
+            assert!(is_timeout, "{result:?}");
         }
         assert_eq!(model.now, CREDIT_TIMEOUT / 4);
     });
@@ -189,5 +191,25 @@ fn proven_bound_ends_the_wait_without_another_read() {
             }
         }
         assert_eq!(machine.poll(model.now).unwrap().results.len(), 1);
+    });
+}
+
+#[test]
+fn deadline_during_the_proof_of_a_bound_is_no_refusal() {
+    test_both_modes(|mut model, mut machine| {
+        let deadline = 8 * CREDIT_TIMEOUT;
+        machine.enqueue_with_deadline(&build_payment("a", 500), deadline).unwrap();
+        loop {
+            model.now = model.now.max(machine.get_next_timeout().unwrap());
+            let action = machine.poll(model.now).unwrap().action.unwrap();
+            if matches!(&action, Action::Preflight(each) if each.has_max_balance()) {
+                break;
+            }
+            machine.handle_result(model.now, model.perform_action(action));
+        }
+        let (_, result) = machine.poll(deadline).unwrap().results.remove(0);
+        let is_timeout =
+            matches!(result, Err(WalletError::NotSent(_) | WalletError::Unavailable(_)));
+        assert!(is_timeout, "{result:?}");
     });
 }

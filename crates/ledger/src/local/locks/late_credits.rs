@@ -50,14 +50,16 @@ impl LateCredits {
     }
 }
 
-/// It is not stored, so after a restart it lacks the locks that were archived before the last snapshot.
+/// It is not stored, and neither is the time of a lock. So the age of a loaded lock counts from `start_time`.
 #[derive(Default)]
 pub(super) struct LateCreditTable {
     /// The time and the credits of each archived lock without an equivocation proof, by its sender.
     archived: BTreeMap<AccountIndex, (Duration, Box<[Credit]>)>,
     archived_output_count: usize,
-    /// Before this time, `archived` may lack a lock for which it had no room.
-    complete_time: Duration,
+    /// The time of the last lock that `archived` lacks, for want of capacity or because a snapshot has no outputs.
+    unlisted_lock_time: Option<Duration>,
+    /// The first time that the table was given.
+    start_time: Option<Duration>,
     next_purge_time: Duration,
     /// With the end of its reuse.
     last_list: Option<(Duration, Arc<LateCredits>)>,
@@ -68,11 +70,15 @@ impl LateCreditTable {
         self.remove_archived_lock(lock.account);
         let credits = Box::<[_]>::from_iter(iter_credits(&lock.batch, lock.index));
         if self.archived_output_count + credits.len() > MAX_OUTPUTS {
-            self.complete_time = self.complete_time.max(lock.locked_at + MAX_LATE_LOCK_AGE);
+            self.record_unlisted_lock(lock.locked_at);
         } else {
             self.archived_output_count += credits.len();
             self.archived.insert(lock.account, (lock.locked_at, credits));
         }
+    }
+
+    pub fn record_unlisted_lock(&mut self, locked_at: Duration) {
+        self.unlisted_lock_time = self.unlisted_lock_time.max(Some(locked_at));
     }
 
     pub fn remove_archived_lock(&mut self, sender: AccountIndex) {
@@ -83,11 +89,12 @@ impl LateCreditTable {
 
     /// Drops the locks of [`MAX_LATE_LOCK_AGE`], at most once per second.
     pub fn purge_old_locks(&mut self, now: Duration) {
+        let start_time = *self.start_time.get_or_insert(now);
         if now >= self.next_purge_time {
             self.next_purge_time = now.saturating_add(Duration::from_secs(1));
             self.last_list.take_if(|(end_time, _)| now >= *end_time);
             self.archived.retain(|_, (locked_at, credits)| {
-                let is_old = now.saturating_sub(*locked_at) >= MAX_LATE_LOCK_AGE;
+                let is_old = is_lock_old(*locked_at, start_time, now);
                 self.archived_output_count -= if is_old { credits.len() } else { 0 };
                 !is_old
             });
@@ -102,11 +109,17 @@ impl LateCreditTable {
         let locks = recent.iter_before(end_time.saturating_sub(MIN_LATE_LOCK_AGE));
         let credits = locks.flat_map(|lock| iter_credits(lock.batch, lock.index));
         let mut credits = Vec::from_iter(credits.take(MAX_OUTPUTS + 1));
-        let is_complete = credits.len() <= MAX_OUTPUTS && now >= self.complete_time;
+        let start_time = *self.start_time.get_or_insert(now);
+        let is_complete = credits.len() <= MAX_OUTPUTS
+            && self.unlisted_lock_time.is_none_or(|time| is_lock_old(time, start_time, now));
         credits.extend(self.archived.values().flat_map(|(_, credits)| credits));
         let list = LateCredits { credits: is_complete.then_some(credits), totals: OnceLock::new() };
         self.last_list.insert((end_time, list.into())).1.clone()
     }
+}
+
+fn is_lock_old(locked_at: Duration, start_time: Duration, now: Duration) -> bool {
+    now.saturating_sub(locked_at.max(start_time)) >= MAX_LATE_LOCK_AGE
 }
 
 fn iter_credits(batch: &HashedBatch, index: u16) -> impl Iterator<Item = Credit> {

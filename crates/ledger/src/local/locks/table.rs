@@ -347,6 +347,20 @@ impl LockTable {
         true
     }
 
+    /// Takes a slot of a snapshot, which has neither the time nor the outputs of its lock.
+    pub fn load_archived_slot(
+        &mut self,
+        accounts: &mut AccountStore,
+        account: AccountIndex,
+        packed: PackedSlot,
+    ) {
+        let slot = packed.unpack();
+        if slot.is_locked() && slot.proof.is_none() {
+            self.late_credits.record_unlisted_lock(Duration::ZERO);
+        }
+        self.set_archived_slot(accounts, account, packed);
+    }
+
     pub fn set_archived_slot(
         &mut self,
         accounts: &mut AccountStore,

@@ -21,7 +21,7 @@ pub(crate) struct BackupDifferences {
 impl<S: Store> State<S> {
     /// Follows the loading of the payments. An idle store without an identity needs no read.
     pub(super) fn load_backups(&mut self) -> Result<(), WalletError> {
-        if self.has_stored_payments() {
+        if self.has_stored_payments() || self.is_revoked() {
             let stored = self.staged.read(&self.store, StoreKey::BackupDifferences)?;
             self.backups = stored.unwrap_or_default();
             self.committed_backups = self.backups;
@@ -47,7 +47,9 @@ impl<S: Store> State<S> {
     /// Precedes a commit. The identity alone causes none.
     pub(super) fn stage_backups(&mut self) {
         if !self.has_stored_payments() {
-            self.backups = BackupDifferences::default();
+            // A payment can still be stored before the revoked slot is closed.
+            let is_decision_own = self.backups.is_decision_own && self.is_revoked();
+            self.backups = BackupDifferences { is_decision_own, ..BackupDifferences::default() };
         }
         if std::mem::replace(&mut self.committed_backups, self.backups) != self.backups {
             self.staged.write(StoreKey::BackupDifferences, &self.backups);
