@@ -192,3 +192,17 @@ fn late_cursor_ends_at_a_current_first_indexer_that_is_never_complete() {
         Vec::from_iter(events.into_iter().map(|each| (each.cursor, each.has_missing_credits)));
     assert_eq!(states, [(late, true), (build_cursor(2, 0), false)]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the late cursor does not advance")]
+fn known_issue_late_cursor_never_advances_at_a_permanent_gap() {
+    let late = build_cursor(7, 900) + LATE_START_SUFFIX;
+    let build_gap_event = |next| FeedEvent { has_missing_credits: true, ..build_event(next, 0) };
+    // The stream from `oldest`, and the check of the late cursor.
+    let mut connections = vec![vec![build_gap_event(1)], vec![build_gap_event(9)]];
+    // The second indexer refuses each repair, and the first continues.
+    connections.extend((10..20).flat_map(|next| [vec![], vec![build_gap_event(next)]]));
+    let mut reader = create_reader(Some(late.clone()), connections);
+    let events = read_events(&mut reader, 11);
+    assert_ne!(events[10].cursor, late, "known issue: the late cursor does not advance");
+}

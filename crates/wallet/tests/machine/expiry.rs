@@ -470,3 +470,26 @@ fn revocation_is_not_signed_while_the_transfer_may_be_final() {
         assert!(matches!(response, Some(Response::Vote(reply)) if reply.reasons.is_empty()));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the margin outlasts the queue")]
+fn known_issue_expiry_margin_outlasts_an_empty_queue() {
+    let mut model = Model::new(100);
+    let (_, mut machine) = open_device(&model, 1);
+    model.run_machine(&mut machine);
+    sign_and_expire(&mut model, &mut machine, &[build_expiring("a")], 0..1);
+    // The last poll is the one that empties the queue.
+    let results = (0..20)
+        .map(|_| model.run_actions(&mut machine, 1).unwrap())
+        .find(|results| !results.is_empty());
+    expect_expiry(&results.unwrap(), "a");
+    assert_eq!(machine.get_progress().unfinished_count, 0);
+
+    // The lifetime is below the minimum margin, and the model's actions take no time.
+    let expires_at = Some(model.now + Duration::from_millis(50));
+    let requests = [("b", expires_at), ("c", None)]
+        .map(|(key, expires_at)| PaymentRequest { payment: build_payment(key, 1), expires_at });
+    machine.enqueue_requests(&requests).unwrap();
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["b", "c"], "known issue: the margin outlasts the queue");
+}

@@ -496,3 +496,22 @@ fn backup_makes_no_payment_that_was_cancelled_after_an_unconfirmed_restore() {
     model.run_machine(&mut model.open_default(backup));
     assert_eq!(model.get_paid_memos(), ["earlier"]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a running copy ignores the cancellation")]
+fn known_issue_running_copy_makes_a_cancelled_payment() {
+    let mut model = Model::new(100);
+    let (mut original, store) = back_up_request(&mut model, build_request(None));
+    let mut copy = model.open_default(store);
+    // The copy finds the slot undecided, and its connection then stalls.
+    model.run_actions(&mut copy, 1).unwrap();
+    end_payment(&mut model, &mut original, None);
+    assert!(is_reported_unpaid(&model.run_machine(&mut original)));
+    assert_eq!(model.get_paid_memos(), ["earlier"]);
+    model.run_machine(&mut copy);
+    assert_eq!(
+        model.get_paid_memos(),
+        ["earlier"],
+        "known issue: a running copy ignores the cancellation"
+    );
+}
