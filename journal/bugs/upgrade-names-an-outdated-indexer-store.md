@@ -13,3 +13,8 @@
 **Test.** `first_start_without_a_watermark_names_only_a_store_that_a_validator_accepts`.
 
 **Cost.** An upgraded indexer that no validator lists has no watermark until one does, as in 0.5.0.
+
+## What remains
+
+A model that tested the fix stopped an indexer of 0.5.0, wiped one validator, and first started the new indexer on an outdated copy. Three validators refused that store. The recovered one had no binding and accepted it,
+so the watermark named the copy, in 2 of 2 runs. Nothing is lost. `acknowledge_records` should wait for one round of answers with at most f refusals. That is not built, and has no test.
