@@ -155,6 +155,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Documentation
 
 - [The manual's layout, and its generated pages](manual.md)
+- [Deleting the code for programs of release 0.4.0](deleting-0.4-support.md)
 
 ## Benchmarks
 

@@ -569,7 +569,7 @@ Those two runs had neither partitions nor the SDKs. All 17 rounds with 40 valida
 
 ### The upgrade under load
 
-The same model followed [the upgrade steps](../docs/operations/maintenance.md#upgrade-from-040) 2 to 5 with SIGTERM, one process at a time. The network of 0.4.0 had 230,000 accounts, relays, two gateways,
+The same model followed 0.5.0's upgrade steps 2 to 5 with SIGTERM, one process at a time. The network of 0.4.0 had 230,000 accounts, relays, two gateways,
 two exporters and an indexer, with `checkpoint_interval_s = 30` and `archive_limit_bytes` of 60 MB. That release's `bench --network` offered 7,500 payments, 2,000 reads and 100 equivocations per second,
 and with 7 validators also 100 direct payments. Data was on tmpfs, and other work shared the 22 cores, at a load average of 20 to 150.
 

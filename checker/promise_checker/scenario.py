@@ -91,15 +91,10 @@ class Scenario:
         self.followers.append(receiver)
         await self.resources.enter_async_context(receiver.serve_requests(self.senders.payees[1]))
 
-    def create_senders_since_0_5(self) -> list[Coroutine[Any, Any, None]]:
-        senders = self.senders
+    def create_frozen_owners(self) -> list[Coroutine[Any, Any, None]]:
         return [
-            *self.service.create_callers(),
-            *(ExpiringOwner(senders, key).expire_transfers() for key in senders.create_keys(2)),
-            *(
-                FrozenOwner(senders, key, holder_count).spend_while_frozen()
-                for holder_count, key in enumerate(senders.create_keys(2))
-            ),
+            FrozenOwner(self.senders, key, holder_count).spend_while_frozen()
+            for holder_count, key in enumerate(self.senders.create_keys(2))
         ]
 
     def create_senders(self) -> list[Coroutine[Any, Any, None]]:
@@ -118,7 +113,9 @@ class Scenario:
             senders.abandon_transfers(abandoning_keys, abandonment_interval_s),
             senders.send_conflicts(conflict_keys, conflict_interval_s),
             senders.reuse_old_slots(*create_keys(1)),
-            *self.create_senders_since_0_5(),
+            *self.service.create_callers(),
+            *(ExpiringOwner(senders, key).expire_transfers() for key in create_keys(2)),
+            *self.create_frozen_owners(),
             senders.send_overdrafts(*create_keys(1)),
             senders.send_forgeries(*create_keys(1)),
             senders.send_replays(),

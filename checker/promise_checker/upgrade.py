@@ -1,4 +1,4 @@
-"""Upgrades a network of release 0.4.0 under load by the runbook, and runs every check on it."""
+"""Upgrades a network of release 0.5.0 under load by the runbook, and runs every check on it."""
 
 import argparse
 import asyncio
@@ -14,18 +14,14 @@ from pathlib import Path
 from time import monotonic
 from typing import Any
 
-from nacl.signing import SigningKey
-
 from .client import Client
 from .cluster import Cluster, create_network, wait_until
 from .coverage import count_coverage
-from .expiry import ExpiringOwner
 from .record import Fault, Round, WalletCall
 from .report import report_run
 from .scenario import Scenario, record_run
 from .wallets import DRIVER_DIRECTORY, SDK_COMMANDS, SdkWallet, Wallet
 
-EXPIRY_SETTING = "enable_expiry = false\n"
 # The senders of conflicts and of abandoned transfers get keys for this long.
 DURATION_S = 90
 STEP_INTERVAL_S = 1
@@ -62,11 +58,6 @@ class UpgradingCluster(Cluster):
     def get_binary(self, name: str) -> Path:
         return self.new_binary if name in self.upgraded_names else self.binary
 
-    async def initialize_store(self, name: str) -> None:
-        """Release 0.4.0 creates a store at its first start."""
-        if self.binary == self.new_binary:
-            await super().initialize_store(name)
-
     async def run_new_command(self, name: str, *arguments: str) -> None:
         """Runs a subcommand of the role of process `name` with its configuration."""
         command = [str(self.new_binary), name.partition("-")[0], *arguments]
@@ -81,9 +72,7 @@ class UpgradeScenario(Scenario):
         super().__init__(client, seed, DURATION_S)
         self.upgrading_cluster = cluster
         self.old_sdk_commands = commands
-        self.is_expiry_enabled = asyncio.Event()
         self.old_calls: list[WalletCall] = []
-        client.uses_partial_reads = False
 
     async def create_wallets(self) -> None:
         await super().create_wallets()
@@ -91,18 +80,9 @@ class UpgradeScenario(Scenario):
             if isinstance(wallet, SdkWallet):
                 wallet.command = self.old_sdk_commands[wallet.name]
 
-    async def start_wallet_service(self) -> None:
-        """Release 0.4.0 has none."""
-
-    async def start_followers(self) -> None:
-        """Release 0.4.0 has no streams."""
-
-    def create_senders_since_0_5(self) -> list[Coroutine[Any, Any, None]]:
-        async def expire_transfers(key: SigningKey) -> None:
-            await self.is_expiry_enabled.wait()
-            await ExpiringOwner(self.senders, key).expire_transfers()
-
-        return list(map(expire_transfers, self.senders.create_keys(2)))
+    def create_frozen_owners(self) -> list[Coroutine[Any, Any, None]]:
+        """The network has no issuer."""
+        return []
 
     async def wait_for_wallets(self, phase: str) -> None:
         start = monotonic()
@@ -116,7 +96,7 @@ class UpgradeScenario(Scenario):
             raise RuntimeError(f"a wallet has under {PHASE_CALL_COUNT} final calls: {phase}")
         print(f"each wallet has paid: {phase}", flush=True)
 
-    async def restart_process(self, name: str, *init_arguments: str) -> None:
+    async def restart_process(self, name: str) -> None:
         """Restarts `name` with the new executable. A payment must become final while it is down.
 
         Validators lock slots before, and get the conflicting transfers afterwards.
@@ -129,8 +109,6 @@ class UpgradeScenario(Scenario):
         start = monotonic()
         await injector.wait_for_payment(start)
         end = monotonic()
-        if init_arguments:
-            await cluster.run_new_command(name, *init_arguments)
         cluster.upgraded_names.add(name)
         cluster.start_process(name)
         is_recovered = await injector.wait_for_votes(conflicting)
@@ -139,25 +117,16 @@ class UpgradeScenario(Scenario):
         await asyncio.sleep(STEP_INTERVAL_S)
 
     async def upgrade_servers(self) -> None:
-        """Steps 2 to 5 of the runbook."""
+        """Steps 1 to 3 of the upgrade procedure."""
         cluster = self.upgrading_cluster
-        validators = [f"validator-{index}" for index in self.record.network.validators]
-        for name in validators:
-            path = cluster.get_config_path(name)
-            path.write_text(EXPIRY_SETTING + path.read_text())
-            await cluster.run_new_command(name, "check")
+        for index in self.record.network.validators:
+            await cluster.run_new_command(f"validator-{index}", "check")
+            await self.restart_process(f"validator-{index}")
+            await self.restart_process(f"relay-{index}")
+        for name in ("indexer-0", "indexer-2", *cluster.exporter_names, "webhooks-0"):
             await self.restart_process(name)
-            await self.restart_process(name.replace("validator", "relay"))
-        self.client.uses_partial_reads = True
-        for name in ("indexer-0", *cluster.exporter_names):
-            await self.restart_process(name, "init", "--adopt")
         for index in range(len(cluster.gateway_urls)):
             await self.restart_process(f"gateway-{index}")
-        for name in validators:
-            path = cluster.get_config_path(name)
-            path.write_text(path.read_text().removeprefix(EXPIRY_SETTING))
-            await self.restart_process(name)
-        self.is_expiry_enabled.set()
 
     async def verify_pruning(self) -> None:
         await self.injector.pruning.wait_for_pruning([], [])
@@ -173,10 +142,10 @@ class UpgradeScenario(Scenario):
         await self.wipe_validators()
         await self.upgrade_servers()
         await self.wipe_validators()
-        self.start_stream("converted store", ["indexer-0"], self.senders.payees)
         await self.wait_for_wallets("old wallets, new servers")
         await self.verify_pruning()
         self.cluster.binary = self.upgrading_cluster.new_binary
+        await self.restart_process("service-0")
         for wallet in self.wallets:
             if isinstance(wallet, SdkWallet):
                 wallet.command = SDK_COMMANDS[wallet.name]
@@ -198,9 +167,9 @@ class UpgradeScenario(Scenario):
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="checker/upgrade", description=__doc__)
-    parser.add_argument("old_binary", type=Path, help="the quorumpay executable of 0.4.0")
+    parser.add_argument("old_binary", type=Path, help="the quorumpay executable of 0.5.0")
     parser.add_argument("new_binary", type=Path, help="the quorumpay executable of this checkout")
-    parser.add_argument("old_packages", type=Path, help="a directory with the SDKs of 0.4.0")
+    parser.add_argument("old_packages", type=Path, help="a directory with the SDKs of 0.5.0")
     parser.add_argument("--seed", type=int, default=1, help="selects the keys")
     parser.add_argument("--validators", type=int, default=4, choices=range(4, 14))
     return parser.parse_args()

@@ -26,6 +26,6 @@ No old validator, indexer or exporter falls behind either, and no open revocatio
 took up to 2 s in the driver's simulation. The rejection now concerns only its own request.
 
 **Cost.** A second rolling restart of the validators. Wallets upgrade after it, so a wallet of 0.4.0 can still meet a certificate that it rejects. It reports an error, and
-[the runbook](../../docs/operations/maintenance.md#upgrade-from-040) lists those cases. No server can prevent them: a confirmed transfer has no ordinary certificate.
+the runbook of 0.5.0 lists those cases. No server can prevent them: a confirmed transfer has no ordinary certificate.
 
 **Tests.** `validator_with_expiry_disabled_stores_no_request`, and `validators_with_expiry_disabled_are_not_paused_for_transfers`.

@@ -35,7 +35,7 @@ pub struct DriverConfig {
     /// defer the requests of no other client (journal/explicit-messages.md).
     pub cancels_deferred_requests: bool,
     /// Whether the driver asks each validator for its release, once per connection. Gateways turn it on for their
-    /// metrics; a relay must keep working with peers of 0.4.0, which would close the connection.
+    /// metrics; no other client has a use for it.
     pub requests_releases: bool,
 }
 

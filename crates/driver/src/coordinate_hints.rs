@@ -14,7 +14,7 @@ const HINT_DEMAND_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CoordinateHints {
     Never,
-    /// The validators that say that they lack CPU time. Release 0.4.0 closes the connection when it is asked.
+    /// The validators that say that they lack CPU time.
     OnDemand,
     /// For links on which bytes cost less than CPU time (journal/signature-verification.md).
     Always,

@@ -199,10 +199,6 @@ impl<T: Clone> Driver<T> {
                 Component::Queries | Component::Proposals,
                 Response::Rejected(Rejection::Overloaded | Rejection::Unsupported),
             ) => ResponseKind::Unserved,
-            // A validator with expiry disabled still votes on transfers.
-            (Component::Expiries, Response::Rejected(Rejection::Unsupported)) => {
-                ResponseKind::Unserved
-            }
             (Component::Lookups, Response::Rejected(Rejection::Overloaded))
                 if context.peers.has_open_cancellation(validator) =>
             {

@@ -39,7 +39,7 @@ pub enum Reply<C = CertifiedTransfer> {
     /// The valid answers of at least a quorum, which may refuse predicates.
     Preflight(PreflightProof),
     Expiry(ExpiryOutcome<C>),
-    /// [`Self::Slot`] and its [`SlotReport::revocation`], which release 0.4.0 cannot decode.
+    /// [`Self::Slot`] and its [`SlotReport::revocation`], which the encoding of a report omits.
     RevokedSlot(Box<(SlotReport, Signature)>),
 }
 

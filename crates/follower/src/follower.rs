@@ -274,13 +274,8 @@ impl ArchiveFollower {
     pub fn handle_records(&mut self, now: Duration, chunk: Chunk, response: Option<Response>) {
         let source = chunk.source;
         if chunk.ids.is_empty() {
-            let Source { fetcher, listing, .. } = &mut self.sources[usize::from(source)];
-            return fetcher.probe.handle_response(
-                now,
-                chunk.send_time,
-                response,
-                listing.is_connected,
-            );
+            let probe = &mut self.sources[usize::from(source)].fetcher.probe;
+            return probe.handle_response(now, chunk.send_time, response);
         }
         let is_answered =
             matches!(response, Some(Response::Records(_) | Response::CompactRecords(_)));

@@ -25,8 +25,6 @@ const RESULT_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_BLOCKED_DURATION: Duration = Duration::from_secs(4);
 /// The probes of all sources together take up to about 4 s of a slow link.
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_secs(120));
-/// The pause after a probe that ended with its connection, as every probe of a release 0.4.0 validator does.
-const DISCONNECTION_PAUSE: Duration = Duration::from_secs(600);
 
 /// The probes of one source.
 pub(crate) struct LinkProbe {
@@ -37,7 +35,6 @@ pub(crate) struct LinkProbe {
     is_pending: bool,
     fast_end_time: Duration,
     backoff: BackoffTimer,
-    pause_end_time: Duration,
 }
 
 impl LinkProbe {
@@ -48,7 +45,6 @@ impl LinkProbe {
             is_pending: false,
             fast_end_time: Duration::ZERO,
             backoff: BackoffTimer::new(FAILURE_BACKOFF),
-            pause_end_time: Duration::ZERO,
         }
     }
 
@@ -75,23 +71,20 @@ impl LinkProbe {
     ) -> Option<Request> {
         self.blocked_head.take_if(|(position, _)| *position != head_position);
         let (_, blocked_time) = *self.blocked_head.get_or_insert((head_position, request_time));
-        let due_time = (blocked_time + PROBE_DELAY)
-            .max(self.fast_end_time)
-            .max(self.backoff.get_end_time())
-            .max(self.pause_end_time);
+        let due_time =
+            (blocked_time + PROBE_DELAY).max(self.fast_end_time).max(self.backoff.get_end_time());
         (!self.is_pending && timer.poll_deadline(due_time)).then(|| {
             self.is_pending = true;
             Request::GetPadding { size_kib: PROBE_SIZES_KIB[self.size_index] }
         })
     }
 
-    /// Ends the probe that was sent at `send_time`. `is_connected` says whether its connection is still open.
+    /// Ends the probe that was sent at `send_time`.
     pub(crate) fn handle_response(
         &mut self,
         now: Duration,
         send_time: Duration,
         response: Option<Response>,
-        is_connected: bool,
     ) {
         self.is_pending = false;
         let expected_length = usize::from(PROBE_SIZES_KIB[self.size_index]) << 10;
@@ -106,9 +99,6 @@ impl LinkProbe {
         } else {
             self.size_index = 0;
             self.backoff.record_failure(now);
-            if !is_connected {
-                self.pause_end_time = now + DISCONNECTION_PAUSE;
-            }
         }
     }
 }
@@ -126,7 +116,7 @@ mod tests {
             probe.poll_request(&mut Timer::new(now), HEAD, Duration::ZERO)
         {
             let padding = vec![0; (usize::from(size_kib) << 10) - missing_bytes];
-            probe.handle_response(now + duration, now, Some(Response::Padding(padding)), true);
+            probe.handle_response(now + duration, now, Some(Response::Padding(padding)));
             now += duration;
         }
         now

@@ -115,7 +115,6 @@ pub struct ValidatorStatus {
     pub lag: Option<u64>,
     /// The duration of the status request, which waits for the validator's running commit.
     pub round_trip_us: Option<u32>,
-    /// `None` also for release 0.4.0, which does not tell.
     pub release: Option<String>,
 }
 

@@ -54,10 +54,7 @@ impl Request {
             | Self::PartialVote(_)
             | Self::PrefixedVote(_)
             | Self::ExpiryVote(_) => RequestClass::Vote,
-            Self::Read(_)
-            | Self::ReadUnsigned(_)
-            | Self::ReadPartial(_)
-            | Self::ReadAccounts(_) => RequestClass::Read,
+            Self::Read(_) | Self::ReadPartial(_) | Self::ReadAccounts(_) => RequestClass::Read,
             Self::Preflight(_) | Self::PrefixedPreflight(_) => RequestClass::Preflight,
             Self::QuerySlots(_)
             | Self::GetCertificate(_)
@@ -98,7 +95,6 @@ impl Request {
             | Self::Sync(_)
             | Self::FetchChunk { .. }
             | Self::GetPadding { .. }
-            | Self::AcknowledgeRecords(_)
             | Self::Acknowledge(_)
             | Self::Repair(_)
             | Self::Propose(_)
@@ -162,7 +158,6 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::Apply(_)
         | Request::ApplyCompact(_)
         | Request::Read(_)
-        | Request::ReadUnsigned(_)
         | Request::ReadPartial(_)
         | Request::ReadAccounts(_)
         | Request::CancelDeferred
@@ -185,7 +180,6 @@ fn estimate_reply_cost(request: &Request) -> usize {
         | Request::Authorize(_)
         | Request::GetDelegation { .. }
         | Request::ListCheckpoints
-        | Request::AcknowledgeRecords(_)
         | Request::Acknowledge(_)
         | Request::GetCheckpointProgress
         | Request::AdvanceCheckpoint(_)

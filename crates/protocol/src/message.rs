@@ -7,7 +7,7 @@ use std::{fmt, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use strum::EnumCount;
+use strum::{EnumDiscriminants, FromRepr};
 
 use crate::{
     AccountState, Acknowledgment, Address, Amount, Announcement, ArchivePosition, Batch,
@@ -45,14 +45,18 @@ pub struct Envelope<T> {
 }
 
 impl Envelope<Request> {
-    /// Returns the id in `frame` if it has a request of a later release, which gets [`Rejection::Unsupported`].
+    /// Returns the id in `frame` if it has a request with an unknown number, which gets [`Rejection::Unsupported`].
     pub fn find_unsupported_id(frame: &[u8]) -> Option<u64> {
         let (id, body) = frame.split_first_chunk()?;
-        (usize::from(*body.first()?) >= Request::COUNT).then(|| u64::from_le_bytes(*id))
+        RequestNumber::from_repr(*body.first()?).is_none().then(|| u64::from_le_bytes(*id))
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumCount)]
+/// The numbers 25 and 29 are retired.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, EnumDiscriminants)]
+#[borsh(use_discriminant = true)]
+#[strum_discriminants(name(RequestNumber), vis(), derive(FromRepr), allow(dead_code))]
+#[repr(u8)]
 pub enum Request {
     /// Answered by [`Response::Vote`]. The validator keeps the batch for a while for `Certify`.
     Vote(Arc<Batch>),
@@ -130,19 +134,14 @@ pub enum Request {
     /// Applies the certified transfer if it has one output, or if the validator stores it for the open slot,
     /// and otherwise declines. Answered by [`Response::Applied`] with one result.
     ApplyPayment(Box<PaymentCertificate>),
-    /// The [`Self::ReadAccounts`] of release 0.4.0. Answered by [`Response::Accounts`].
-    ReadUnsigned(#[borsh(deserialize_with = "read_list")] Vec<Address>),
     /// [`Request::Vote`] with truncated addresses. It may also get [`Rejection::UnresolvedPrefix`].
-    PrefixedVote(PrefixedBatch),
+    PrefixedVote(PrefixedBatch) = 26,
     /// Answered by [`Response::Checkpoints`].
     ListCheckpoints,
     /// Reads one chunk of the checkpoint with `root`. Answered by [`Response::Chunk`].
     FetchChunk { root: StateRoot, index: u32 },
-    /// The [`Self::Acknowledge`] of release 0.4.0. It names no store, and so has no effect. Answered by
-    /// [`Response::Done`].
-    AcknowledgeRecords(ArchivePosition),
     /// Answered by [`Response::CheckpointProgress`].
-    GetCheckpointProgress,
+    GetCheckpointProgress = 30,
     /// Accepted from the validator's own relay only. Answered by [`Response::CheckpointTask`].
     AdvanceCheckpoint(CheckpointInput),
     /// Accepted from the validator's own relay only. Answered by [`Response::Sync`].
@@ -433,7 +432,7 @@ pub enum RefusalReason {
     OpeningFee,
     /// A recipient has small order or is no curve point, so anyone or nobody could spend the payment.
     SmallOrderRecipient,
-    /// An order of the issuer forbids the request. Release 0.4.0 cannot decode it.
+    /// An order of the issuer forbids the request.
     Frozen,
 }
 

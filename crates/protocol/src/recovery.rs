@@ -121,11 +121,9 @@ impl ReportPage {
     /// No account has this index, so its page lists no lock, and only confirms the announcements.
     pub const CONFIRMATION_START: u32 = u32::MAX;
     /// As `next`, it says that the reporter's [`EntryPage`]s follow, and then the page with this `start`,
-    /// which lists no lock. A subject that does not decode entry pages requests only that page.
+    /// which lists no lock.
     pub const AFTER_ENTRIES_START: u32 = u32::MAX - 1;
-    /// Like [`Self::AFTER_ENTRIES_START`], which is still the `start` of the last page, but safety depends on
-    /// the entries. A request with this `start` is rejected while the reporter stores an expiry request or a
-    /// network-wide entry, so a subject that skips the entries cannot end the report.
+    /// A reporter of release 0.5.0 may name this instead of [`Self::AFTER_ENTRIES_START`].
     pub const REQUIRED_ENTRIES_START: u32 = u32::MAX - 2;
 }
 

@@ -82,10 +82,6 @@ pub struct Config {
     pub archive_limit_bytes: Option<NonZero<u64>>,
     /// The pause between two passes of the scrub. The default is an hour.
     pub scrub_interval_s: Option<NonZero<u64>>,
-    /// With `false`, it votes on no revocation, cancellation or confirmation. The default is `true`. A server of
-    /// 0.4.0 closes the connection that delivers a cancellation, so set `false` until every server is upgraded.
-    /// See `journal/bugs/cancellation-disconnects-old-gateways.md`.
-    pub enable_expiry: Option<bool>,
     #[serde(default)]
     pub log: LogConfig,
     #[serde(default)]
@@ -160,7 +156,6 @@ impl Config {
         if let Some(seconds) = self.scrub_interval_s {
             settings.scrub_interval = Duration::from_secs(seconds.get());
         }
-        settings.is_expiry_enabled = self.enable_expiry.unwrap_or(settings.is_expiry_enabled);
         settings.archive_limit_bytes = self.archive_limit_bytes.map(NonZero::get);
         // The records after the last snapshot are never pruned, and the log holds each of them.
         let max_interval = settings.archive_limit_bytes.unwrap_or(u64::MAX).div_ceil(2);

@@ -53,8 +53,8 @@ pub struct Connections {
 impl Connections {
     pub async fn open(network: &Network, hints: Option<bool>) -> Result<Self> {
         let hint_mode = match hints {
-            None if supports_hint_demand(network).await? => CoordinateHints::OnDemand,
-            None | Some(false) => CoordinateHints::Never,
+            None => CoordinateHints::OnDemand,
+            Some(false) => CoordinateHints::Never,
             Some(true) => CoordinateHints::Always,
         };
         let mut connections = Self::default();
@@ -92,13 +92,6 @@ impl Connections {
             Client::Relay(index) => &self.relays[index],
         }
     }
-}
-
-/// Release 0.4.0 closes the connection at that request, and its gateways send no hints by default.
-async fn supports_hint_demand(network: &Network) -> Result<bool> {
-    let connection = ValidatorConnection::connect(network, SUBJECT, None).await?;
-    let response = connection.send_request(Request::GetHintDemand).await;
-    Ok(matches!(response, Ok(Response::HintDemand { .. })))
 }
 
 impl Connection {

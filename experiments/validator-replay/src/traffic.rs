@@ -291,9 +291,8 @@ impl Generator<'_> {
         };
         let account_indexes = Vec::from_iter((0..count_items(READ_RATIO)).map(sample_account));
         let addresses = account_indexes.iter().map(|&index| self.accounts.get_address(index));
-        // Release 0.4.0 does not have `ReadAccounts`.
         events.push(build_event(
-            Request::ReadUnsigned(addresses.collect()),
+            Request::ReadAccounts(addresses.collect()),
             Kind::Read { account_indexes },
         ));
 

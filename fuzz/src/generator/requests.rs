@@ -65,11 +65,7 @@ impl Generator<'_> {
             }
             5..8 => Request::Apply(self.generate_list(|this| this.generate_record().encode())),
             8 if self.choose_rarely(2) => {
-                let addresses = self.generate_long_list(Self::generate_address);
-                match self.choose_rarely(2) {
-                    true => Request::ReadUnsigned(addresses),
-                    false => Request::ReadAccounts(addresses),
-                }
+                Request::ReadAccounts(self.generate_long_list(Self::generate_address))
             }
             8 => {
                 let addresses = self.generate_long_list(Self::generate_address);

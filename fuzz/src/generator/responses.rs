@@ -40,7 +40,7 @@ impl Generator<'_> {
             | Request::ApplyPayment(_) => {
                 Response::Applied(self.generate_long_list(Self::generate_apply_result))
             }
-            Request::ReadUnsigned(_) | Request::ReadAccounts(_) => {
+            Request::ReadAccounts(_) => {
                 Response::Accounts(self.generate_list(Self::generate_state))
             }
             Request::Read(read) => {
@@ -199,7 +199,6 @@ impl Generator<'_> {
             | Request::ListCheckpoints
             | Request::Sync(_)
             | Request::FetchChunk { .. }
-            | Request::AcknowledgeRecords(_)
             | Request::Acknowledge(_)
             | Request::Repair(_)
             | Request::Authorize(_)

@@ -4,7 +4,7 @@ use quorumpay_harness::cluster::ClusterOptions;
 use quorumpay_protocol::{
     CertificateFile,
     expiry::{Cancellation, Certified, ExpiryBatch, ExpiryRequest},
-    message::{Rejection, Request, Response},
+    message::{Request, Response},
     testing::TestNetwork,
 };
 use serde_json::{Value, json};
@@ -88,23 +88,4 @@ async fn relays_complete_the_decisions_and_every_reader_accepts_them() {
     let message =
         shell.expect_error(7, &format!("wallet history --wallet payer --indexer {proxy_url}"));
     assert!(message.contains("no certificate for the cancellation of sequence 1"), "{message}");
-}
-
-/// A server of release 0.4.0 decodes none of their records, so a rolling upgrade needs this.
-#[tokio::test(flavor = "multi_thread")]
-async fn validator_with_expiry_disabled_stores_no_request() {
-    let validator_settings = toml::toml! { enable_expiry = false };
-    let configure = |options| ClusterOptions { validator_settings, ..options };
-    let test = TestCluster::start_with_options(4, &[100, 100], configure).await;
-    let signed = test.keys.sign_transfer(0, 0, &[(1, 40)]);
-    for validator in 0..4 {
-        for request in [test.keys.sign_revocation(0, 0), test.keys.sign_confirmation(0, &signed)] {
-            let request = Request::ExpiryVote(ExpiryBatch::from(request).into());
-            let response = test.send_request(validator, request).await;
-            assert_eq!(response, Response::Rejected(Rejection::Unsupported));
-        }
-    }
-    test.settle_transfer(test.keys.sign_transfer(0, 0, &[(1, 7)])).await;
-    test.assert_converges(1).await;
-    assert_eq!(test.read_balances(0).await, [93, 107]);
 }

@@ -167,9 +167,11 @@ async fn unknown_request_is_unsupported_and_only_a_malformed_one_closes_the_conn
         let reply = timeout(TIMEOUT, receiver.receive()).await.unwrap().ok()?;
         Some(codec::decode(&reply).unwrap())
     };
-    let unknown = codec::encode(&Envelope { id: 7, body: [200u8, 1, 2, 3] });
-    let expected = Envelope { id: 7, body: Response::Rejected(Rejection::Unsupported) };
-    assert_eq!(exchange_frame(unknown).await, Some(expected));
+    for number in [25u8, 29, 200] {
+        let unknown = codec::encode(&Envelope { id: 7, body: [number, 1, 2, 3] });
+        let expected = Envelope { id: 7, body: Response::Rejected(Rejection::Unsupported) };
+        assert_eq!(exchange_frame(unknown).await, Some(expected));
+    }
     let mut status = codec::encode(&Envelope { id: 8, body: Request::GetStatus });
     let reply = exchange_frame(status.clone()).await;
     assert!(matches!(reply, Some(Envelope { id: 8, body: Response::Status(_) })), "{reply:?}");

@@ -9,7 +9,7 @@ use quorumpay_protocol::{
     Amount, Certificate, FinalityProof, Sequence, SignedTransfer, Slot, Transfer,
     access::SlotProof,
     expiry::{Cancellation, Confirmation, ExpiryRequest, Revocation},
-    message::{RefusalReason, Rejection, Request, Response, SlotState},
+    message::{RefusalReason, Request, SlotState},
     testing::TestNetwork,
 };
 use quorumpay_testkit::Cluster;
@@ -250,25 +250,4 @@ fn slot_query_shows_a_revocation_and_no_forged_one_verifies() {
         vec![((), Operation::SubmitExpiry(forged.into()))],
     );
     assert_eq!((valid.len(), invalid.len()), (0, 1));
-}
-
-#[test]
-fn validators_with_expiry_disabled_are_not_paused_for_transfers() {
-    let mut simulation = Simulation::new(7);
-    for index in 0..7 {
-        simulation.cluster.get_node(index).interceptor = Some(Box::new(|request, response| {
-            let is_expiry = matches!(request, Request::ExpiryVote(_));
-            Some(if is_expiry { Response::Rejected(Rejection::Unsupported) } else { response })
-        }));
-    }
-    let mut tags = Vec::new();
-    for sender in 0..100 {
-        simulation.submit_revocation(100 + sender);
-        simulation.run_for(10);
-        tags.push(simulation.submit_transfer(&simulation.sign_transfer(sender, 0, &[(999, 1)])));
-    }
-    simulation.run_until_idle();
-    let max_latency = tags.iter().map(|tag| simulation.get_latency(*tag)).max().unwrap();
-    assert!(max_latency <= to_duration(10), "{max_latency:?}");
-    assert_eq!(simulation.get_applied_counts(), [100; 7]);
 }

@@ -142,7 +142,6 @@ fn list_requests(signed: &SignedTransfer, certificate: &Certificate) -> Vec<Requ
         }),
         Request::QuerySignedSlot { query: SlotQuery { slot, proof: Some(QUERY) }, nonce: [3; 16] },
         Request::ApplyPayment(certificate.extract_payment(0).unwrap().into()),
-        Request::ReadUnsigned(vec![slot.sender]),
         Request::ReadPartial(ReadRequest { nonce: [3; 16], addresses: vec![slot.sender] }),
         Request::ReadAccounts(vec![slot.sender]),
         Request::CancelDeferred,

@@ -17,7 +17,7 @@ use quorumpay_protocol::{
     message::{Rejection, Request, Response, SlotStatus},
 };
 
-use super::PeerBackoff;
+use super::send_to_connected;
 use crate::{
     context::{Context, RequestResult},
     rank::Ranking,
@@ -52,7 +52,6 @@ pub(crate) struct DecisionForwarder {
     due_slots: Vec<Slot>,
     batches: BTreeMap<u64, (Arc<ExpiryBatch>, VoteSet)>,
     next_batch_number: u64,
-    backoff: PeerBackoff,
 }
 
 impl DecisionForwarder {
@@ -139,7 +138,7 @@ impl DecisionForwarder {
         let (network, request) = (context.network.clone(), Request::ExpiryVote(batch.clone()));
         let validators = network.get_committee().iter_indexes();
         let build_kind = || RequestKind::Vote { batch_number };
-        let request_count = self.backoff.send_request(context, validators, &request, build_kind);
+        let request_count = send_to_connected(context, validators, &request, build_kind);
         if request_count > 0 {
             let votes = VoteSet::new(batch.build_tree(network.get_id()), request_count);
             self.batches.insert(batch_number, (batch, votes));
@@ -153,7 +152,6 @@ impl DecisionForwarder {
         batch_number: u64,
         reply: RequestResult,
     ) {
-        self.backoff.record_result(context, &reply);
         let Some((batch, mut vote_set)) = self.batches.remove(&batch_number) else { return };
         let committee = context.network.get_committee();
         if !vote_set.add_response(committee, reply.validator, reply.response) {

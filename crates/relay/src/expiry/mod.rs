@@ -4,42 +4,20 @@
 pub(crate) mod decisions;
 pub(crate) mod revocations;
 
-use std::{collections::BTreeMap, time::Duration};
-
 use quorumpay_protocol::{ValidatorIndex, message::Request};
 
-use crate::context::{Context, RequestResult};
+use crate::context::Context;
 
-/// Release 0.4.0 closes the connection on these requests, which also carries the catch-up.
-const DISCONNECTION_BACKOFF: Duration = Duration::from_secs(30);
-
-/// The peers that have closed their connection during a request of this module, and when they get the next.
-#[derive(Default)]
-struct PeerBackoff(BTreeMap<ValidatorIndex, Duration>);
-
-impl PeerBackoff {
-    /// Sends `request` to the connected `validators` without a backoff, and returns their number.
-    fn send_request<K, L: Into<K>>(
-        &self,
-        context: &mut Context<K>,
-        validators: impl Iterator<Item = ValidatorIndex>,
-        request: &Request,
-        build_kind: impl Fn() -> L,
-    ) -> usize {
-        let mut request_count = 0;
-        for validator in validators {
-            let is_ready = self.0.get(&validator).is_none_or(|time| *time <= context.timer.now);
-            if is_ready && context.is_connected(validator) {
-                context.send_request(validator, request, build_kind());
-                request_count += 1;
-            }
-        }
-        request_count
+/// Sends `request` to those of `validators` that are connected, and returns their number.
+fn send_to_connected<K, L: Into<K>>(
+    context: &mut Context<K>,
+    validators: impl Iterator<Item = ValidatorIndex>,
+    request: &Request,
+    build_kind: impl Fn() -> L,
+) -> usize {
+    let connected = Vec::from_iter(validators.filter(|validator| context.is_connected(*validator)));
+    for validator in &connected {
+        context.send_request(*validator, request, build_kind());
     }
-
-    fn record_result<K>(&mut self, context: &Context<K>, result: &RequestResult) {
-        if !context.is_connected(result.validator) {
-            self.0.insert(result.validator, context.timer.now + DISCONNECTION_BACKOFF);
-        }
-    }
+    connected.len()
 }

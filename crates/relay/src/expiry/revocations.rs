@@ -20,7 +20,7 @@ use quorumpay_protocol::{
     message::{RefusalReason, Request, Response, SlotStatus},
 };
 
-use super::PeerBackoff;
+use super::send_to_connected;
 use crate::context::{Context, RequestResult};
 
 /// Longer than the driver's attempt for one transfer.
@@ -53,7 +53,6 @@ pub(crate) struct RevocationFinder {
     suspensions: HashMap<Slot, Signature>,
     /// The transfers whose reinstatement is in the driver.
     reinstating: HashMap<Slot, SignedTransfer>,
-    backoff: PeerBackoff,
 }
 
 impl RevocationFinder {
@@ -116,8 +115,7 @@ impl RevocationFinder {
             let request =
                 Request::QuerySlotDetails(slots.iter().map(|slot| (*slot).into()).collect());
             let refusers = self.refusal_times.keys().copied();
-            self.awaited_count =
-                self.backoff.send_request(context, refusers, &request, || RequestKind);
+            self.awaited_count = send_to_connected(context, refusers, &request, || RequestKind);
             let start_count = |slot| QueriedSlot { slot, revoked_count: 0, unlocked_count: 0 };
             self.queried = slots.into_iter().map(start_count).collect();
         }
@@ -125,7 +123,6 @@ impl RevocationFinder {
 
     pub(crate) fn handle_reply<K>(&mut self, context: &mut Context<K>, reply: RequestResult) {
         self.awaited_count -= 1;
-        self.backoff.record_result(context, &reply);
         let Some(Response::SlotDetails(details)) = reply.response else { return };
         let (network_id, committee) = (context.network.get_id(), context.network.get_committee());
         let max_faulty = committee.get_max_faulty();

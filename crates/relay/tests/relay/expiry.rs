@@ -3,11 +3,12 @@
 use std::{ops::Range, time::Duration};
 
 use quorumpay_protocol::{
-    Amount,
+    Amount, ValidatorIndex,
     expiry::{ExpiryBatch, ExpiryRequest},
     message::{Request, Response},
     testing::TestNetwork,
 };
+use quorumpay_relay::Relay;
 use quorumpay_testkit::Role;
 
 use crate::cluster::Cluster;
@@ -53,6 +54,25 @@ fn decision_at_one_validator_is_completed() {
     store_requests(&mut cluster, 4..5, &decisions);
     cluster.wait_until_applied(25 * SECOND, 0..10, 20);
     assert_eq!(cluster.read_account(0, 20).credit_count, 10);
+}
+
+#[test]
+fn reset_connections_do_not_pause_the_forwarding_of_a_decision() {
+    let mut cluster = Cluster::start(4);
+    (1..4).for_each(|index| _ = cluster.stop_relay(index));
+    let cancellation = cluster.test.sign_cancellation(0, 0);
+    store_requests(&mut cluster, 0..1, &[cancellation]);
+    cluster.wait_until(25 * SECOND, |cluster| {
+        count_requests(cluster, |request| matches!(request, Request::ExpiryVote(_))) > 0
+    });
+    for handle_event in [Relay::handle_disconnected, Relay::handle_connected] {
+        let now = cluster.now;
+        let relay = &mut cluster.relays[0].as_mut().unwrap().relay;
+        (1..4).for_each(|peer| handle_event(relay, now, ValidatorIndex(peer)));
+        cluster.run_for(SECOND / 10);
+    }
+    assert_eq!(cluster.get_status(0).applied_count, 0);
+    cluster.wait_until_applied(15 * SECOND, 0..1, 1);
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn largest_record_arrives_at_any_committee_size() {
 }
 
 #[test]
-fn peers_that_close_the_connection_on_a_probe_get_one_and_still_serve_records() {
+fn peers_that_close_the_connection_on_a_probe_get_a_backoff_and_still_serve_records() {
     let mut cluster = Cluster::start(10);
     (1..10).for_each(|index| _ = cluster.stop_relay(index));
     for node in &mut cluster.nodes[1..] {
@@ -65,12 +65,13 @@ fn peers_that_close_the_connection_on_a_probe_get_one_and_still_serve_records() 
     }
     cluster.bytes_per_second = Some(BYTES_PER_SECOND);
     cluster.apply_records(1..10, &cluster.build_records_to(ACCOUNT_COUNT, 1, 0..3200, 400));
-    let mut probed_peers = Vec::new();
+    let mut probe_times = std::collections::BTreeMap::new();
     cluster.wait_until(120 * SECOND, |cluster| {
         for sent in std::mem::take(&mut cluster.requests) {
             if matches!(sent.request, Request::GetPadding { .. }) {
-                assert!(!probed_peers.contains(&sent.validator), "{}", sent.validator);
-                probed_peers.push(sent.validator);
+                if let Some(previous_time) = probe_times.insert(sent.validator, cluster.now) {
+                    assert!(cluster.now >= previous_time + 30 * SECOND, "{}", sent.validator);
+                }
                 let (now, peer) = (cluster.now, ValidatorIndex(sent.validator as u8));
                 let relay = &mut cluster.relays[0].as_mut().unwrap().relay;
                 relay.handle_disconnected(now, peer);
@@ -79,7 +80,7 @@ fn peers_that_close_the_connection_on_a_probe_get_one_and_still_serve_records() 
         }
         cluster.get_status(0).applied_count == 3200
     });
-    assert!(!probed_peers.is_empty());
+    assert!(!probe_times.is_empty());
 }
 
 #[test]

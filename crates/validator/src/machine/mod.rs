@@ -9,7 +9,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | `client`, `signer`, `durable` | roles and traffic classes; the key; what may leave without a commit |
-//! | `settings`, `policy`, `sentinels` | parameters; who may send each request, and when it is served; the requests of release 0.4.0 |
+//! | `settings`, `policy` | parameters; who may send each request, and when it is served |
 //! | `admission`, then `stage_times` | the budgets of unanswered requests; their latency histograms |
 //! | `work` | hashing, verification and archive reads, for any thread |
 //! | `incoming`, `scheduler` | requests before admission; admitted tasks |
@@ -30,7 +30,6 @@ mod job;
 mod lock_compaction;
 mod policy;
 mod scheduler;
-pub(crate) mod sentinels;
 mod settings;
 mod signer;
 mod stage_times;

@@ -70,10 +70,9 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::PartialVote(_)
         | Request::PrefixedVote(_)
         | Request::ExpiryVote(_) => (Anyone, Payment, Active, Writes),
-        Request::Read(_)
-        | Request::ReadUnsigned(_)
-        | Request::ReadPartial(_)
-        | Request::ReadAccounts(_) => (Anyone, Payment, Active, Reads),
+        Request::Read(_) | Request::ReadPartial(_) | Request::ReadAccounts(_) => {
+            (Anyone, Payment, Active, Reads)
+        }
         Request::Preflight(_) | Request::PrefixedPreflight(_) => (Anyone, Payment, Active, Reads),
         Request::Certify(_) | Request::Apply(_) => (Anyone, Certificate, AnyPhase, Writes),
         Request::ApplyCompact(_) => (OwnRelay, Certificate, AnyPhase, Writes),
@@ -107,7 +106,6 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         | Request::GetPadding { .. }
         | Request::ListLocks { .. }
         | Request::Audit { .. }
-        | Request::AcknowledgeRecords(_)
         | Request::Acknowledge(_)
         | Request::Authorize(_) => (Delegates, Query, AnyPhase, Reads),
         // Their verification needs no prior trust, and a new key has no delegation yet. They are few, and

@@ -39,8 +39,6 @@ pub struct Settings {
     /// The most accounts in one page of a recovery report: 1 to [`MAX_LIST_LENGTH`].
     pub report_page_length: usize,
     pub scrub_interval: Duration,
-    /// Whether it votes on revocations, cancellations and confirmations. It applies their records regardless.
-    pub is_expiry_enabled: bool,
     pub log: LogConfig,
 }
 
@@ -60,7 +58,6 @@ impl Settings {
             opening_allowance: OpeningAllowance::default(),
             report_page_length: MAX_LIST_LENGTH,
             scrub_interval: DEFAULT_SCRUB_INTERVAL,
-            is_expiry_enabled: true,
             log: LogConfig::default(),
         }
     }

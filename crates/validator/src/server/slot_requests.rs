@@ -18,7 +18,6 @@ use quorumpay_transport::FrameSender;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use super::monitoring;
-use crate::machine::sentinels;
 
 /// The unsent bytes from which long replies are dropped. Repeated requests may add as much again, and a
 /// window of short replies 4 MiB.
@@ -62,7 +61,7 @@ impl SlotRequests {
     /// Returns whether to pass `request` to the state machine, and then keeps a copy if it is about a slot.
     /// It answers a cancellation, and a request beyond the gateway's window.
     pub fn admit_request(&self, request: &Envelope<Request>, frame_bytes: usize) -> bool {
-        if request.body == Request::CancelDeferred || sentinels::is_cancellation(&request.body) {
+        if request.body == Request::CancelDeferred {
             self.cancel_deferred_requests();
             self.send_response(request.id, Response::Done);
             return false;

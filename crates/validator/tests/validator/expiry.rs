@@ -4,13 +4,13 @@
 use std::sync::Arc;
 
 use quorumpay_protocol::{
-    AccountState, Amount, Batch, BatchTree, CheckpointRank, Incarnation, PartialBatch, Record,
-    Sequence, SignedTransfer, Slot, Vote, VoteBody,
+    AccountState, Amount, Batch, BatchTree, Incarnation, PartialBatch, Record, Sequence,
+    SignedTransfer, Slot, Vote, VoteBody,
     expiry::{ExpiryBatch, ExpiryRequest, SlotDetails},
     message::{
         ApplyResult, RefusalReason, Rejection, Request, Response, SlotState, SlotStatus, VoteReply,
     },
-    recovery::{Phase, RecoveryInput, ReportEntry, ReportPage, ReportStep},
+    recovery::{Phase, RecoveryInput, ReportEntry, ReportStep},
     testing::TestNetwork,
     verify_votes,
 };
@@ -355,24 +355,6 @@ fn account_with_an_inherited_cancellation_is_withheld_until_that_is_applied() {
     assert_eq!(cluster.send_request(0, read), Response::Accounts(vec![withheld]));
     cluster.apply_record(0, &record);
     assert_eq!(cluster.read_account(0, 0).next_sequence, Sequence(1));
-}
-
-#[test]
-fn report_with_requests_has_no_last_page_for_a_subject_that_skips_its_entries() {
-    let (mut cluster, requests) = start_cluster();
-    cluster.store_request(&[1], &requests.revocation);
-    cluster.wipe_and_start_second_round(0, &[1]);
-    let next = cluster.fetch_page(0, 1, 0).body.next.unwrap();
-    assert_eq!(next, ReportPage::REQUIRED_ENTRIES_START);
-    let (challenge, announcements) = cluster.get_challenge(0);
-    let checkpoint = CheckpointRank::ZERO;
-    let request = Request::Report { challenge, announcements, start: next, checkpoint };
-    assert_eq!(cluster.send_request(1, request), Response::Rejected(Rejection::Unreadable));
-
-    let record = cluster.test.certify_decision(requests.cancellation);
-    cluster.apply_record(1, &record);
-    let last = cluster.fetch_page(0, 1, next).body;
-    assert_eq!((last.next, last.archive.position.0), (None, 1));
 }
 
 #[test]

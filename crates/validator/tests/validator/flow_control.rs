@@ -105,7 +105,7 @@ fn old_records_stop_no_vote_and_single_certificates_only_from_the_own_relay_and_
             matches!(&response, Response::Vote(reply) if reply.reasons.is_empty()),
             "{response:?}"
         );
-        let response = node.send_request(Role::Gateway, Request::ReadUnsigned(Vec::new()));
+        let response = node.send_request(Role::Gateway, Request::ReadAccounts(Vec::new()));
         assert_eq!(response, Response::Accounts(Vec::new()));
         let response = node.send_request(Role::Gateway, apply.clone());
         assert_eq!(response == Response::Applied(vec![ApplyResult::Declined]), expects_refusal);

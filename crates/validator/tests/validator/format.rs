@@ -102,7 +102,8 @@ fn recovered_validator_withholds_the_locks_of_an_earlier_releases_snapshot() {
             cluster.restart_node(2);
             cluster.deliver_attestations(2, &[1, 3]);
             let is_withheld = [2, 6].map(|account| {
-                let request = Request::ReadUnsigned(vec![TestNetwork::derive_address(account)]);
+                let addresses = vec![TestNetwork::derive_address(account)];
+                let request = Request::Read(ReadRequest { nonce: [0; 16], addresses });
                 cluster.send_request(2, request) == Response::Rejected(Rejection::Unreadable)
             });
             assert_eq!(is_withheld, [true, false], "{release}");

@@ -14,7 +14,6 @@ use quorumpay_protocol::{
     },
     message::{ReadRequest, RefusalReason, Rejection, Request, Response},
     proposal::{Ballot, Proposal, ProposalTerms, ProposedTransfer},
-    recovery::ReportPage,
     testing::TestNetwork,
 };
 use quorumpay_testkit::Role;
@@ -386,8 +385,6 @@ fn recovery_adopts_the_orders_and_the_locks_of_a_frozen_account() {
     }
     cluster.submit_entry(&[1], &cluster.sign_order(&config, 1, Frozen));
     cluster.wipe_and_announce(0, &[1, 2]);
-    let response = cluster.request_page(0, 1, ReportPage::REQUIRED_ENTRIES_START);
-    assert_eq!(response, Response::Rejected(Rejection::Unreadable));
     let response = cluster.send_request(0, Request::QueryOrders(build_query()));
     assert_eq!(response, Response::Rejected(Rejection::NotActive));
 

@@ -342,9 +342,8 @@ fn transfers_of_one_slot_that_exceed_a_frame_are_reported_in_several_pages() {
     assert!(transfers.iter().all(|transfer| reported.contains(transfer)));
 }
 
-/// Release 0.4.0 requests the page that `next` names, and no entry page.
 #[test]
-fn report_is_complete_without_its_entry_pages() {
+fn page_after_the_entry_pages_ends_the_report() {
     let mut cluster = Cluster::start(4, 1);
     let (paid, _) = split_votes(&mut cluster, [5, 6, 7]);
     cluster.wipe_and_start_second_round(0, &[1, 2]);

@@ -139,7 +139,7 @@ fn unsigned_read_returns_the_states_of_a_signed_read() {
     let expected = signed.body.accounts;
     assert_ne!(expected[0], expected[1]);
     assert_eq!(
-        cluster.send_request(0, Request::ReadUnsigned(addresses)),
+        cluster.send_request(0, Request::ReadAccounts(addresses)),
         Response::Accounts(expected)
     );
 }

@@ -65,7 +65,7 @@ fn validator_signs_no_vote_or_read_before_its_start_up_check() {
     let read = Request::Read(ReadRequest { nonce: [0; 16], addresses: Vec::new() });
     for request in [
         read,
-        Request::ReadUnsigned(Vec::new()),
+        Request::ReadAccounts(Vec::new()),
         build_vote_request(vec![cluster.sign_transfer(0, 1)]),
     ] {
         assert_eq!(cluster.send_request(0, request), Response::Rejected(Rejection::NotActive));

@@ -1,7 +1,7 @@
 //! Reads of accounts whose locks a recovery has inherited.
 
 use quorumpay_protocol::{
-    AccountState, Address, Amount, Sequence,
+    AccountState, Amount, Sequence,
     message::{ReadRequest, Rejection, Request, Response},
     testing::TestNetwork,
 };
@@ -51,32 +51,6 @@ fn partial_read_withholds_only_the_inherited_account() {
 }
 
 #[test]
-fn sentinels_of_release_0_4_get_the_answers_of_that_release() {
-    let mut cluster = start_with_inherited_lock();
-    let addresses = Vec::from([0, 1].map(TestNetwork::derive_address));
-    let expected = vec![AccountState::new_withheld(Sequence::ZERO), INITIAL_STATE];
-    let request = ReadRequest { nonce: *b"PART\xff01234567890", addresses: addresses.clone() };
-    let Response::Read(reply) = cluster.send_request(0, Request::Read(request.clone())) else {
-        panic!("expected a read")
-    };
-    assert_eq!(reply.body.accounts, expected);
-    assert!(reply.verify(cluster.test.network.get_committee(), &request.compute_hash()));
-
-    let sentinel = Address([0xff; 32]);
-    for (addresses, expected) in [
-        (vec![addresses[0], addresses[1], sentinel], Response::Accounts(expected)),
-        (
-            vec![addresses[1], sentinel],
-            Response::Accounts(vec![INITIAL_STATE, AccountState::default()]),
-        ),
-        (addresses, Response::Rejected(Rejection::Unreadable)),
-    ] {
-        assert_eq!(cluster.send_request(0, Request::ReadUnsigned(addresses)), expected);
-    }
-    assert_eq!(cluster.send_request(0, Request::QuerySlots(Vec::new())), Response::Done);
-}
-
-#[test]
 fn restart_withholds_inherited_locks_and_no_later_ones() {
     let mut cluster = start_with_inherited_lock();
     cluster.collect_votes(&[0], &cluster.sign_transfer(1, 1));
@@ -123,7 +97,7 @@ fn known_issue_recovered_validator_withholds_a_frozen_account() {
 fn known_issue_withholding_reveals_a_pending_transfer() {
     let mut cluster = start_with_inherited_lock();
     let [locked, unlocked] = [0, 1].map(|account| {
-        let request = Request::ReadUnsigned(vec![TestNetwork::derive_address(account)]);
+        let request = Request::ReadAccounts(vec![TestNetwork::derive_address(account)]);
         (*cluster).send_request(0, Role::Public, request)
     });
     assert_eq!(unlocked, Response::Accounts(vec![INITIAL_STATE]));

@@ -78,21 +78,13 @@ async fn deferred_requests_count_against_the_window_of_their_gateway() {
 
 #[tokio::test]
 async fn gateway_cancels_its_deferred_requests() {
-    assert_cancellation(Request::CancelDeferred).await;
-}
-
-#[tokio::test]
-async fn gateway_of_release_0_4_cancels_its_deferred_requests() {
-    assert_cancellation(Request::SubmitProofs(Vec::new())).await;
-}
-
-async fn assert_cancellation(body: Request) {
     let test = start_cluster().await;
     let (mut receiver, sender) = connect_as_gateway(&test).await;
     let [long, short] = encode_lookups(&test);
     (0..500).for_each(|_| sender.try_send(long.clone()).unwrap());
     sender.try_send(short).unwrap();
-    let cancellation = Bytes::from(codec::encode(&Envelope { id: 2, body }));
+    let cancellation =
+        Bytes::from(codec::encode(&Envelope { id: 2, body: Request::CancelDeferred }));
     let (mut is_cancelled, mut rejection_count) = (false, 0);
     let receive_responses = async {
         for _ in 0..502 {

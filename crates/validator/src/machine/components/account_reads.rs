@@ -20,7 +20,6 @@ use crate::machine::{
     context::{Context, Outbox},
     durable::CommitBarrier,
     job::{Job, JobResult, MAX_SHORT_JOB_COST},
-    sentinels,
     signer::Signer,
 };
 
@@ -247,9 +246,7 @@ pub(crate) fn answer_read(state: &mut ReadState, request: &Request) -> Result<Re
     match request {
         Request::Read(request) => {
             let accounts = state.read_public_states(&request.addresses);
-            if accounts.iter().any(AccountState::is_withheld)
-                && !sentinels::is_partial_read(request)
-            {
+            if accounts.iter().any(AccountState::is_withheld) {
                 return Err(Rejection::Unreadable);
             }
             Ok(state.sign_read(request.compute_hash(), accounts))
@@ -260,10 +257,6 @@ pub(crate) fn answer_read(state: &mut ReadState, request: &Request) -> Result<Re
         }
         Request::ReadAccounts(addresses) => {
             Ok(Response::Accounts(state.read_public_states(addresses)))
-        }
-        Request::ReadUnsigned(addresses) => {
-            let accounts = state.read_public_states(addresses);
-            sentinels::convert_unsigned_read(addresses, accounts).map(Response::Accounts)
         }
         _ => Err(Rejection::Unsupported),
     }

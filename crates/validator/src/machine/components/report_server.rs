@@ -65,9 +65,11 @@ pub(crate) fn record_request_view(
     Ok(())
 }
 
-/// Returns whether safety depends on the entry pages of a report.
-fn has_required_entries(ledger: &Ledger) -> bool {
-    ledger.get_locks().get_expiry_count() > 0 || ledger.get_network_entries().get_end() > 0
+fn may_have_entry_pages(ledger: &Ledger) -> bool {
+    let locks = ledger.get_locks();
+    locks.may_report_entries()
+        || locks.get_expiry_count() > 0
+        || ledger.get_network_entries().get_end() > 0
 }
 
 impl ReportServer {
@@ -86,19 +88,13 @@ impl ReportServer {
         start: u32,
         checkpoint: CheckpointRank,
     ) {
-        if start == ReportPage::REQUIRED_ENTRIES_START && has_required_entries(&context.ledger) {
-            // Release 0.4.0 requests this page instead of the entries, and decodes no `Unsupported`.
-            let reject = |_: &mut _| Ok(Response::Rejected(Rejection::Unreadable));
-            return server.queue_query_after_commit(context, permit, reject);
-        }
         let (cutoff, ledger) =
             (self.choose_cutoff(context, permit.connection, challenge), &context.ledger);
         let (accounts, next) =
             ledger.get_locks().list_locks(AccountIndex(start), self.page_length, cutoff);
-        let next = next.map(|account| account.0).or_else(|| match ledger.get_locks() {
-            _ if start >= ReportPage::REQUIRED_ENTRIES_START => None,
-            _ if has_required_entries(ledger) => Some(ReportPage::REQUIRED_ENTRIES_START),
-            locks => locks.may_report_entries().then_some(ReportPage::AFTER_ENTRIES_START),
+        let next = next.map(|account| account.0).or_else(|| {
+            (start < ReportPage::AFTER_ENTRIES_START && may_have_entry_pages(ledger))
+                .then_some(ReportPage::AFTER_ENTRIES_START)
         });
         let identities = Vec::from_iter(
             accounts.iter().map(|(account, _)| ledger.get_locks().identify_lock(*account)),

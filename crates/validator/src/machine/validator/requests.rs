@@ -28,7 +28,6 @@ use crate::machine::{
     context::Context,
     durable::ImmediateResponse,
     scheduler::Task,
-    sentinels,
     work::{batches::VoteRequest, certificates::PendingCertificate},
 };
 
@@ -69,10 +68,7 @@ impl Validator {
             {
                 self.account_reads.read_atomically(context, permit, request)
             }
-            Request::Read(_)
-            | Request::ReadPartial(_)
-            | Request::ReadAccounts(_)
-            | Request::ReadUnsigned(_) => {
+            Request::Read(_) | Request::ReadPartial(_) | Request::ReadAccounts(_) => {
                 self.account_reads.start_read(permit, move |state| answer_read(state, &request))
             }
             Request::Preflight(batch) => {
@@ -98,9 +94,6 @@ impl Validator {
             }
             Request::ProposeBatch(batch) => verify_proposals(context, server, permit, batch),
             Request::Propose(signed) => verify_proposal(context, server, permit, *signed),
-            Request::QuerySlots(_) if sentinels::is_proposal_probe(&request) => {
-                context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
-            }
             Request::QuerySlots(queries)
                 if matches!(permit.role, Role::Relay | Role::Delegate)
                     && availability.can_lock() =>
@@ -110,9 +103,6 @@ impl Validator {
             Request::QuerySlots(queries) => query_slots(context, server, permit, queries),
             Request::QuerySignedSlot { query, nonce } => {
                 query_signed_slot(context, server, permit, query, nonce)
-            }
-            Request::ExpiryVote(_) if !self.is_expiry_enabled => {
-                context.outbox.reject_request(context.now, permit, Rejection::Unsupported)
             }
             Request::ExpiryVote(batch) => verify_expiries(context, permit, batch),
             Request::QuerySlotDetails(queries) => {
@@ -202,7 +192,7 @@ impl Validator {
             }
             Request::Recover(input) => recovery.handle_input(context, permit, input),
             // The connection's session has handled these.
-            Request::Authorize(_) | Request::Acknowledge(_) | Request::AcknowledgeRecords(_) => {
+            Request::Authorize(_) | Request::Acknowledge(_) => {
                 context.outbox.send_reply_immediately(permit, ImmediateResponse::Done)
             }
             Request::GetDelegation { public_key } => {
