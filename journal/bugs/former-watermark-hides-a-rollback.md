@@ -23,4 +23,4 @@ passes the start of a recovery before that sends anything.
 The simulator keeps no former watermark, and lets no recovery continue another seat's log, so it could find neither.
 
 **Cost.** A seat that returns to a former watermark with its current log now recovers from a checkpoint, and its archives become discarded files. Deleting that watermark first keeps them.
-The same recovery follows a crash between the last two writes of a recovery on a log that still contains the watermark's position.
+The same recovery followed a crash between the last two writes of a recovery, which [was fixed later](power-loss-repeats-a-recovery.md).

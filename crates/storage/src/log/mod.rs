@@ -69,6 +69,8 @@ pub struct Log {
     is_complete: bool,
     /// Whether the next commit only advances the watermark along this log.
     is_watermark_settled: bool,
+    /// Whether the log is incomplete although it passes through the watermark's position.
+    extends_watermark: bool,
 }
 
 impl Log {
@@ -167,6 +169,7 @@ impl Log {
             owner: watermark.and_then(|stored| stored.value.owner),
             is_complete,
             is_watermark_settled: false,
+            extends_watermark: false,
         })
     }
 
@@ -249,6 +252,11 @@ impl Log {
         let stored = self.watermark.lock_writer().get_value();
         if let Some(stored) = stored.filter(|_| !self.is_complete) {
             self.update_watermark(stored.position)?;
+        }
+        // Otherwise a crash could leave a whole recovery beyond the watermark, as beside a former host's.
+        if self.is_complete && self.extends_watermark {
+            self.update_watermark(self.position)?;
+            self.extends_watermark = false;
         }
         let end = if payload.is_empty() { self.position } else { self.write_frame(payload)? };
         if self.is_complete {

@@ -191,9 +191,10 @@ impl Replay {
             self.sync_last_frame(end)?;
         }
         let Self { disks, config, nonce, watermark, start, .. } = &self;
-        let log =
+        let mut log =
             Log::resume(disks, *config, *nonce, *watermark, start.segment, end, loss.is_none())?;
         if let Some(reason) = loss {
+            log.extends_watermark = self.contains_watermark;
             return Ok((log, Integrity::Lost(reason)));
         }
         // Written even if equal, because the copy that was read may exist only in the page cache.

@@ -49,8 +49,8 @@ impl Disks {
             return Err(OpenError::Incomplete { directory: Directory::Data, reason });
         }
         self.check_owner(seat)?;
-        // The log's own watermark passes the start of a recovery before that sends anything, or is replaced at
-        // its end. So another watermark has named this log since, and this one cannot show a rollback.
+        // The log's own watermark passes the start of a recovery before that ends, or does not lie on this
+        // log. So another watermark has named this log since, and this one cannot show a rollback.
         if summary.has_recovery_beyond_watermark {
             let reason = "the watermark is outdated: the log has a whole recovery beyond it".into();
             return Err(OpenError::Incomplete { directory: Directory::Watermark, reason });

@@ -1,7 +1,9 @@
 //! A key on the log of another seat, or beside a watermark that its log has left.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use quorumpay_protocol::{Incarnation, recovery::Phase, testing::TestNetwork};
-use quorumpay_storage::DiskImage;
+use quorumpay_storage::{BLOCK_SIZE, DiskImage, WATERMARK_NAME};
 
 use crate::{format::load_fixture, support::Cluster};
 
@@ -84,6 +86,33 @@ fn former_watermark_does_not_accept_a_log_that_another_seat_has_continued() {
     cluster.recover_node(1, &[0, 2]);
     let [data, archive, _] = cluster.save_images(1);
     assert_recovery_on_former_watermark(&mut cluster, [data, archive, watermark]);
+}
+
+#[test]
+fn power_loss_during_a_recovery_on_the_watermarks_log_keeps_that_log() {
+    for operation_count in 0.. {
+        let mut cluster = Cluster::start(4, 1);
+        let transfer = cluster.sign_transfer(0, 1);
+        cluster.collect_votes(&[0, 1], &transfer);
+        cluster.apply_certificate(0, &transfer);
+        cluster.restart_node(0);
+        // A start writes equal copies, so the log ends at the intact one.
+        (BLOCK_SIZE as u64..)
+            .take(20)
+            .for_each(|offset| cluster.nodes[0].watermark.corrupt_byte(WATERMARK_NAME, offset));
+        cluster.restart_node(0);
+        assert_eq!(cluster.get_phase(0), Phase::Recovering);
+
+        cluster.nodes[0].machine.lose_power_after(operation_count);
+        let result = catch_unwind(AssertUnwindSafe(|| cluster.recover_node(0, &[1, 2])));
+        assert!(result.is_ok() || !cluster.nodes[0].machine.is_powered());
+        cluster.restart_node(0);
+        assert_eq!(cluster.get_status(0).record_count, 1, "after {operation_count} operations");
+        cluster.recover_node(0, &[1, 2]);
+        if result.is_ok() {
+            break;
+        }
+    }
 }
 
 #[test]
