@@ -12,7 +12,4 @@
 
 **Cost.** True refusals take up to 25 s while over f validators are in that period.
 
-## What remains
-
-A validator that has lost its disk does not list the locks that it has forgotten. By the code, a false bound then needs every voter in the proving quorum to have recovered or to be faulty, which is over f validators.
-To reproduce it, lock a credit at three of four validators, withhold the certificate, replace the disks of two voters, cut off the third, and spend the credit before a relay completes it. This has not been run.
+The age limit [was removed later](old-lock-hides-a-final-credit.md), with that cost and the first of these tests.

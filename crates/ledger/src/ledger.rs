@@ -171,6 +171,14 @@ impl Ledger {
         self.local.locks.archive_old_locks(&mut self.accounts, &mut self.local.log, now)
     }
 
+    /// Completes [`Self::list_late_credits`] after a snapshot, with the payloads of the lock archive.
+    pub fn load_late_credits(&mut self, read_payload: impl Fn(LockPosition) -> Option<Vec<u8>>) {
+        let finder = self.accounts.create_finder();
+        self.local.locks.load_late_credits(&self.accounts, |position| {
+            Some(crate::decode_lock_entry(&finder, &read_payload(position)?).ok()?.transfer)
+        });
+    }
+
     /// Returns what the locks pay whose certificate is late.
     pub fn list_late_credits(&mut self, now: Duration) -> Arc<LateCredits> {
         self.local.locks.list_late_credits(now)

@@ -10,6 +10,7 @@ use quorumpay_protocol::{
     compact::AccountIndex,
     limits::{OUTPUTS_PER_OPENING_FEE, count_covered_outputs},
     message::RefusalReason,
+    preflight::MIN_LATE_LOCK_AGE,
 };
 
 use crate::{
@@ -253,7 +254,9 @@ pub fn adopt_locks(
     // A forgotten vote may be in a certificate, so safety requires every reported lock.
     precheck.endorsed_indexes = (0..reported.ids.len()).collect();
     (precheck.ignores_revocations, precheck.ignores_orders) = (true, true);
-    let (refused, reasons) = take_locks(accounts, local, fee, reported, &precheck, now);
+    // The transfer may have long been final, so it is a late credit at once.
+    let locked_at = now.saturating_sub(MIN_LATE_LOCK_AGE);
+    let (refused, reasons) = take_locks(accounts, local, fee, reported, &precheck, locked_at);
     let LocalState { locks, log, .. } = local;
     let mut undecided = Vec::new();
     for (index, reason) in refused.iter().zip(reasons) {

@@ -267,6 +267,8 @@ impl LedgerStore {
         append_entries(&mut records, &mut locks, &changes)?;
         records.set_segment_bounds(BTreeSet::new());
         migrations::complete_fingerprints(&mut ledger, &locks);
+        let reader = locks.get_reader();
+        ledger.load_late_credits(|position| Some(reader.read_entry(position.0).ok()??.payload));
         if !has_snapshot && log_bytes == 0 {
             ledger.record_network_id();
         }

@@ -26,9 +26,10 @@ pub use limits::{MAX_FETCHED_CERTIFICATES, MAX_QUEUED_PAYMENTS};
 pub use machine::benchmark;
 pub use machine::{
     Action, ActionResult, CREDIT_TIMEOUT, Conflict, CopyStatus, Effects, ExpiryStep, KeyOrigin,
-    LockStatus, Progress, RestorePolicy, RestoreState, RetryReason, SlotAccess, StateQuery,
-    StateReply, StoreContents, StoreUpgrade, StoredStatus, UnconfirmedPayment, WalletMachine,
-    import_store, initialize_store, run_until_expiry, verify_slot_report,
+    LATE_CREDIT_TIMEOUT, LockStatus, Progress, RestorePolicy, RestoreState, RetryReason,
+    SlotAccess, StateQuery, StateReply, StoreContents, StoreUpgrade, StoredStatus,
+    UnconfirmedPayment, WalletMachine, import_store, initialize_store, run_until_expiry,
+    verify_slot_report,
 };
 pub use payment::{
     Expiry, FailedPayment, IdempotencyKey, Payment, PaymentQuote, PaymentRequest, PaymentStatus,

@@ -207,6 +207,8 @@ pub(crate) enum FailureCause {
     /// The store has the certificate with the expired key.
     Expired(#[borsh(skip)] Option<Arc<Certificate>>),
     PossibleRepeat,
+    /// [`WalletError::NotSent`] for a payment that a late credit may cover.
+    LateCredit,
 }
 
 impl FailedPayment {
@@ -221,6 +223,7 @@ impl FailedPayment {
             FailureCause::PossibleRepeat => {
                 WalletError::PossibleRepeat { keys: vec![key.clone()], missing_transfer_count: 0 }
             }
+            FailureCause::LateCredit => WalletError::NotSent(Some(crate::RetryReason::LateCredit)),
             FailureCause::InvalidRecipient => WalletError::InvalidRecipient,
             FailureCause::SignerFailed(cause) => WalletError::SignerFailed(cause),
             FailureCause::UntrustedFee => WalletError::UntrustedFee,

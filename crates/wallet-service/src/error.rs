@@ -89,6 +89,7 @@ impl From<WalletError> for ServiceError {
             InvalidRecipient => ErrorCode::InvalidRecipient,
             KeyConflict(_) => ErrorCode::KeyConflict,
             InsufficientFunds { .. } => ErrorCode::InsufficientFunds,
+            NotSent(_) => ErrorCode::Delayed,
             SignerFailed(_) => ErrorCode::SignerFailed,
             Blocked(_) => ErrorCode::Blocked,
             Indeterminate(_) => ErrorCode::Indeterminate,

@@ -1,12 +1,13 @@
 use std::time::Duration;
 
 use quorumpay_ledger::{
-    Inconsistency, Ledger, LedgerLoader, LoadError, LockedId, RecordSource, count_base_rows,
+    HashedBatch, Inconsistency, Ledger, LedgerLoader, LoadError, LockedId, RecordSource,
+    count_base_rows,
 };
 use quorumpay_protocol::{
-    Address, Amount, Incarnation, LockPosition, Network, NetworkFile, Signed, SignedTransfer,
-    ValidatorIndex, compact::AccountIndex, genesis::write_genesis, message::RefusalReason,
-    testing::TestNetwork,
+    Address, Amount, Batch, Incarnation, LockPosition, Network, NetworkFile, Signed,
+    SignedTransfer, ValidatorIndex, compact::AccountIndex, genesis::write_genesis,
+    message::RefusalReason, testing::TestNetwork,
 };
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -497,17 +498,22 @@ fn account_count_beyond_the_size_of_the_snapshot_is_an_error_before_any_allocati
 }
 
 #[test]
-fn archived_lock_of_a_snapshot_leaves_late_credits_unbounded_until_it_is_old() {
+fn unreadable_lock_of_a_snapshot_may_credit_its_senders_balance_to_any_account() {
     let network = TestNetwork::new(4, &[100; 2]);
     let mut ledger = create_ledger(&network);
     vote_on(&mut ledger, &[network.sign_transfer(0, 0, &[(1, 7)])]);
     ledger.archive_old_locks(Duration::MAX);
     ledger.take_changes();
     let mut ledger = rebuild_ledger(&network, &take_snapshot(&mut ledger, 0), &[]);
-    let (start_time, recipient) = (Duration::from_secs(1_000), TestNetwork::derive_address(1));
-    assert_eq!(ledger.list_late_credits(start_time).get_total(&recipient), Amount(u64::MAX));
-    let end_time = start_time + quorumpay_protocol::preflight::MAX_LATE_LOCK_AGE;
-    assert_eq!(ledger.list_late_credits(end_time).get_total(&recipient), Amount::ZERO);
+    assert_eq!(get_late_total(&mut ledger, 1, 1), u64::MAX);
+    ledger.load_late_credits(|_| None);
+    assert_eq!([1, 2].map(|recipient| get_late_total(&mut ledger, 1_000, recipient)), [100; 2]);
+}
+
+fn get_late_total(ledger: &mut Ledger, seconds: u64, recipient: usize) -> u64 {
+    let now = Duration::from_secs(seconds);
+    while ledger.archive_old_locks(now) {}
+    ledger.list_late_credits(now).get_total(&TestNetwork::derive_address(recipient)).0
 }
 
 #[test]
@@ -517,10 +523,33 @@ fn loaded_lock_is_a_late_credit_from_the_first_tick() {
     vote_on(&mut ledger, &[network.sign_transfer(0, 0, &[(1, 7)])]);
     ledger.take_changes();
     let mut ledger = rebuild_ledger(&network, &take_snapshot(&mut ledger, 0), &[]);
-    for (seconds, total) in [(1_000, 7), (1_002, 7), (1_024, 7), (1_025, 0)] {
-        let now = Duration::from_secs(seconds);
-        ledger.archive_old_locks(now);
-        let credits = ledger.list_late_credits(now);
-        assert_eq!(credits.get_total(&TestNetwork::derive_address(1)), Amount(total));
-    }
+    assert_eq!(
+        [1_000, 1_002, 9_000].map(|seconds| get_late_total(&mut ledger, seconds, 1)),
+        [7; 3]
+    );
+}
+
+#[test]
+fn inherited_lock_is_a_late_credit_at_once() {
+    let network = TestNetwork::new(4, &[100; 2]);
+    let mut ledger = create_ledger(&network);
+    let batch = Batch { transfers: vec![network.sign_transfer(0, 0, &[(1, 7)])] };
+    let batch = HashedBatch::new(batch.into(), network.network.get_id());
+    ledger.adopt_locks(&batch, Duration::from_secs(10));
+    assert_eq!(get_late_total(&mut ledger, 10, 1), 7);
+}
+
+#[test]
+fn smallest_locks_beyond_the_capacity_may_credit_any_account() {
+    let network = TestNetwork::new(4, &[1 << 40; 18]);
+    let mut ledger = create_ledger(&network);
+    // The table lists 16 such transfers.
+    let transfers = Vec::from_iter(
+        (1..18).map(|sender| network.sign_transfer(sender, 0, &[(0, 18 - sender as u64); 4096])),
+    );
+    transfers.chunks(1).for_each(|transfer| drop(vote_on(&mut ledger, transfer)));
+    assert_eq!(get_late_total(&mut ledger, 100, 0), 4096 * (1..18).sum::<u64>());
+    assert_eq!(get_late_total(&mut ledger, 200, 1), 4096);
+    ledger.apply_record(&certify_batch(&network, &transfers[16..]), RecordSource::Live);
+    assert_eq!(get_late_total(&mut ledger, 300, 1), 0);
 }

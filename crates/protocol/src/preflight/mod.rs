@@ -30,8 +30,6 @@ use crate::{
 
 /// From this age, the outputs of a lock count toward [`Predicate::MaxBalance`].
 pub const MIN_LATE_LOCK_AGE: Duration = Duration::from_millis(500);
-/// They count until this age, by which relays have completed the transfer even if 13 of 40 are down.
-pub const MAX_LATE_LOCK_AGE: Duration = Duration::from_secs(25);
 
 /// A statement about one account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -6,8 +6,7 @@ use quorumpay_protocol::{
     AccountState, Address, Amount, EquivocationProof, Sequence, ValidatorIndex,
     message::{Rejection, Request, Response},
     preflight::{
-        MAX_LATE_LOCK_AGE, MIN_LATE_LOCK_AGE, Predicate, PrefixedPreflights, Preflight,
-        PreflightBatch, PreflightReply,
+        MIN_LATE_LOCK_AGE, Predicate, PrefixedPreflights, Preflight, PreflightBatch, PreflightReply,
     },
     testing::TestNetwork,
 };
@@ -15,6 +14,7 @@ use quorumpay_validator::Role;
 
 use crate::support::{BALANCE, Cluster};
 
+const HOUR: Duration = Duration::from_secs(3600);
 const INITIAL_STATE: AccountState =
     AccountState { balance: Amount(BALANCE), next_sequence: Sequence::ZERO, credit_count: 0 };
 
@@ -171,17 +171,33 @@ fn find_late_total(cluster: &mut quorumpay_testkit::Cluster, delay: Duration) ->
 }
 
 #[test]
-fn lock_counts_toward_a_max_balance_between_its_two_ages() {
+fn lock_counts_toward_a_max_balance_until_its_slot_is_applied() {
     let mut cluster = lock_credit();
     assert_eq!(find_late_total(&mut cluster, Duration::ZERO), 0);
     assert_eq!(find_late_total(&mut cluster, MIN_LATE_LOCK_AGE), 7);
-    assert_eq!(find_late_total(&mut cluster, MAX_LATE_LOCK_AGE / 2), 7);
-    assert_eq!(find_late_total(&mut cluster, MAX_LATE_LOCK_AGE / 2), 0);
+    assert_eq!(find_late_total(&mut cluster, HOUR), 7);
+    assert_eq!(find_late_total(&mut cluster, HOUR), 7);
+}
+
+#[test]
+fn archived_lock_of_a_snapshot_counts_toward_a_max_balance() {
+    let mut cluster = lock_credit();
+    assert_eq!(find_late_total(&mut cluster, HOUR), 7);
+    cluster.nodes[0].settings.snapshot_interval_bytes = 1;
+    cluster.nodes[0].restart();
+    cluster.nodes[0].submit_attestations(&cluster.test);
+    assert_eq!(find_late_total(&mut cluster, HOUR), 7);
+    cluster.lock_transfers(0..1, &[cluster.test.sign_transfer(0, 0, &[(1, 1)])]);
+    cluster.nodes[0].restart();
+    cluster.nodes[0].submit_attestations(&cluster.test);
+    for delay in [Duration::ZERO, HOUR] {
+        assert_eq!(find_late_total(&mut cluster, delay), 7);
+    }
 }
 
 #[test]
 fn applied_credit_counts_once_toward_a_max_balance() {
-    for age in [MIN_LATE_LOCK_AGE, MAX_LATE_LOCK_AGE / 2] {
+    for age in [MIN_LATE_LOCK_AGE, HOUR] {
         let mut cluster = lock_credit();
         assert_eq!(find_late_total(&mut cluster, age), 7);
         let transfer = cluster.test.sign_transfer(1, 0, &[(0, 3), (1, 1), (0, 4)]);

@@ -2,13 +2,14 @@
 //!
 //! A credit is final before the validators have applied it. So the wallet reads the balance again for
 //! [`CREDIT_TIMEOUT`], and then refuses a payment only if a quorum proves that no late credit covers it, as one
-//! does whose gateway has failed. Without that proof it keeps reading until relays have had their time.
+//! does whose gateway has failed. Without that proof it keeps reading until relays have had their time, and then
+//! ends the payment as not sent, which says nothing about the balance.
 
-use std::time::Duration;
+use std::{ops::ControlFlow, time::Duration};
 
 use quorumpay_protocol::{
     Amount,
-    preflight::{MAX_LATE_LOCK_AGE, MIN_LATE_LOCK_AGE, Predicate, Preflight},
+    preflight::{MIN_LATE_LOCK_AGE, Predicate, Preflight},
 };
 use rand::Rng;
 
@@ -17,6 +18,10 @@ use crate::{Store, WalletError, payment::FailureCause};
 
 /// Covers the payer's gateway delivering a certificate, and a relay delivering one that it has missed.
 pub const CREDIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Relays complete a locked transfer within this time, even if 13 of 40 validators are down.
+pub const LATE_CREDIT_TIMEOUT: Duration = Duration::from_secs(25);
+/// The part of a longer interval between two reads that counts toward [`LATE_CREDIT_TIMEOUT`]. Relays need a quorum too.
+const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(5);
 /// The delay before the second read. Each later one is twice the last.
 const FIRST_READ_DELAY: Duration = Duration::from_millis(50);
 /// The delay between the reads while a credit is late.
@@ -33,6 +38,9 @@ pub(super) struct FundsCheck {
 #[derive(Clone, Copy)]
 struct CreditWait {
     start_time: Duration,
+    last_read_time: Duration,
+    /// The time since `start_time`, without outages.
+    counted_time: Duration,
     queue_ends: QueueEnds,
     /// Present while the last read of the balance delays a refusal.
     shortfall: Option<Shortfall>,
@@ -52,7 +60,7 @@ struct Shortfall {
 }
 
 impl FundsCheck {
-    /// Returns the time of the next read of the balance, or `None` if the wait for a credit has ended. The first
+    /// Returns the time of the next read of the balance, or else whether the shortfall is proven. The first
     /// payment has `shortfall` by a state query that began at `queue_ends`.
     fn delay_refusal(
         &mut self,
@@ -60,10 +68,12 @@ impl FundsCheck {
         state: &State<impl Store>,
         queue_ends: QueueEnds,
         shortfall: Shortfall,
-    ) -> Option<Duration> {
+    ) -> ControlFlow<bool, Duration> {
         let mut wait = (self.wait.filter(|wait| state.is_first_payment_before(wait.queue_ends)))
             .unwrap_or(CreditWait {
                 start_time: now,
+                last_read_time: now,
+                counted_time: Duration::ZERO,
                 queue_ends,
                 shortfall: None,
                 max_balance: None,
@@ -71,10 +81,12 @@ impl FundsCheck {
                 has_late_credit: false,
             });
         let elapsed = now.saturating_sub(wait.start_time);
-        if elapsed >= MAX_LATE_LOCK_AGE
-            || wait.max_balance.is_some_and(|bound| bound <= shortfall.max_unfunded_balance)
-        {
-            return None;
+        wait.counted_time += now.saturating_sub(wait.last_read_time).min(MAX_COUNTED_INTERVAL);
+        wait.last_read_time = now;
+        let is_proven =
+            wait.max_balance.is_some_and(|bound| bound <= shortfall.max_unfunded_balance);
+        if is_proven || wait.counted_time >= LATE_CREDIT_TIMEOUT {
+            return ControlFlow::Break(is_proven);
         }
         // The lowest bound serves all payments. The highest also holds while small credits arrive.
         let (bound, read_time) = match wait.has_late_credit {
@@ -86,7 +98,7 @@ impl FundsCheck {
         };
         (wait.shortfall, wait.requested_bound) = (Some(shortfall), Some(bound));
         self.wait = Some(wait);
-        Some(read_time)
+        ControlFlow::Continue(read_time)
     }
 
     /// Returns whether a payment waits for a credit that validators have locked.
@@ -120,13 +132,14 @@ impl<S: Store> WalletMachine<S> {
                 return;
             }
             let shortfall = Shortfall { balance, max_unfunded_balance };
-            if let Some(time) =
-                self.funds_check.delay_refusal(now, &self.state, queue_ends, shortfall)
-            {
-                self.retry_time = time;
-                return;
-            }
-            let cause = FailureCause::InsufficientFunds { opening_fee, balance };
+            let cause =
+                match self.funds_check.delay_refusal(now, &self.state, queue_ends, shortfall) {
+                    ControlFlow::Continue(time) => return self.retry_time = time,
+                    ControlFlow::Break(true) => {
+                        FailureCause::InsufficientFunds { opening_fee, balance }
+                    }
+                    ControlFlow::Break(false) => FailureCause::LateCredit,
+                };
             self.state.apply_to_leading(1, |_| PaymentEvent::Refuse(cause.clone()));
         }
     }

@@ -50,8 +50,8 @@ use copy_check::CopyCheck;
 pub use copy_check::CopyStatus;
 pub use expiry::run_until_expiry;
 use expiry::{ExpiryMargin, WallClock};
-pub use funds::CREDIT_TIMEOUT;
 use funds::FundsCheck;
+pub use funds::{CREDIT_TIMEOUT, LATE_CREDIT_TIMEOUT};
 pub use interface::{
     Action, ActionResult, Effects, ExpiryStep, Progress, RestorePolicy, RestoreState, RetryReason,
 };

@@ -334,6 +334,7 @@ fn classify_failure(error: &WalletError) -> (PaymentStatus, Option<ServiceError>
         WalletError::Cancelled(_) => return (PaymentStatus::Cancelled, None),
         WalletError::Expired(_) => return (PaymentStatus::Expired, None),
         WalletError::InsufficientFunds { .. }
+        | WalletError::NotSent(_)
         | WalletError::InvalidRecipient
         | WalletError::SignerFailed(_) => PaymentStatus::Failed,
         WalletError::Blocked(_) => PaymentStatus::Pending,

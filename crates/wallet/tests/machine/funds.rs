@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumpay_protocol::{Amount, preflight::MAX_LATE_LOCK_AGE};
+use quorumpay_protocol::Amount;
 use quorumpay_wallet::*;
 
 use crate::{devices::Machine, model::*};
@@ -152,17 +152,44 @@ fn payment_waits_for_a_final_credit_whose_certificate_no_validator_has() {
 }
 
 #[test]
-fn late_credit_delays_a_refusal_only_if_it_covers_the_payment() {
-    for (amount, max_time) in [(399, 2 * CREDIT_TIMEOUT), (400, MAX_LATE_LOCK_AGE + CREDIT_TIMEOUT)]
-    {
-        test_both_modes(|mut model, mut machine| {
-            certify_undelivered_credit(&mut model, amount);
-            machine.enqueue(&[build_payment("a", 500)]).unwrap();
-            let (_, result) = run_with_clocks(&mut model, &mut machine, max_time).remove(0);
-            assert!(matches!(result, Err(WalletError::InsufficientFunds { .. })), "{result:?}");
-            assert!(model.now >= max_time - CREDIT_TIMEOUT);
-        });
-    }
+fn late_credit_that_does_not_cover_the_payment_delays_no_refusal() {
+    test_both_modes(|mut model, mut machine| {
+        certify_undelivered_credit(&mut model, 399);
+        machine.enqueue(&[build_payment("a", 500)]).unwrap();
+        let (_, result) = run_with_clocks(&mut model, &mut machine, 2 * CREDIT_TIMEOUT).remove(0);
+        assert!(matches!(result, Err(WalletError::InsufficientFunds { .. })), "{result:?}");
+        assert!(model.now >= CREDIT_TIMEOUT);
+    });
+}
+
+#[test]
+fn credit_that_stays_late_ends_its_payment_without_a_refusal() {
+    test_both_modes(|mut model, mut machine| {
+        certify_undelivered_credit(&mut model, 400);
+        machine.enqueue(&[build_payment("a", 500), build_payment("b", 1)]).unwrap();
+        let max_time = LATE_CREDIT_TIMEOUT + CREDIT_TIMEOUT;
+        let (_, result) = run_with_clocks(&mut model, &mut machine, max_time).remove(0);
+        let is_unsent = matches!(result, Err(WalletError::NotSent(Some(RetryReason::LateCredit))));
+        assert!(is_unsent && model.now >= LATE_CREDIT_TIMEOUT, "{result:?}");
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["b"]);
+    });
+}
+
+#[test]
+fn outage_does_not_use_up_the_wait_for_a_late_credit() {
+    test_both_modes(|mut model, mut machine| {
+        certify_undelivered_credit(&mut model, 400);
+        machine.enqueue(&[build_payment("a", 500)]).unwrap();
+        for (reachable, seconds) in [(0..QUORUM, 2), (0..1, 60), (0..QUORUM, 75)] {
+            model.reachable = reachable;
+            let results = run_with_clocks(&mut model, &mut machine, Duration::from_secs(seconds));
+            assert!(results.is_empty(), "{results:?}");
+        }
+        model.credit_wallet(400);
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["a"]);
+    });
 }
 
 #[test]

@@ -4,19 +4,16 @@
 //! not conclude that it lacks the funds. Ordinary locks cost nothing here: the totals are computed on demand.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use quorumpay_protocol::{
-    Address, Amount,
-    compact::AccountIndex,
-    preflight::{MAX_LATE_LOCK_AGE, MIN_LATE_LOCK_AGE},
+    Address, Amount, Transfer, compact::AccountIndex, preflight::MIN_LATE_LOCK_AGE,
 };
 
-use super::{recent::RecentLocks, slot::RecentLock};
-use crate::batch::HashedBatch;
+use super::recent::RecentLocks;
 
 /// How long one list is reused. It has every lock that reaches [`MIN_LATE_LOCK_AGE`] meanwhile.
 const REUSE_DURATION: Duration = Duration::from_millis(250);
@@ -30,6 +27,8 @@ type Credit = (Address, Amount);
 pub struct LateCredits {
     /// `None` if there are too many.
     credits: Option<Vec<Credit>>,
+    /// What the locks that `credits` lacks may pay to any account.
+    unlisted_total: Amount,
     /// Built by the first reader, which is not the ledger's thread.
     totals: OnceLock<HashMap<Address, Amount>>,
 }
@@ -46,59 +45,80 @@ impl LateCredits {
             }
             totals
         });
-        totals.get(recipient).copied().unwrap_or_default()
+        Amount(
+            totals.get(recipient).map_or(0, |total| total.0).saturating_add(self.unlisted_total.0),
+        )
     }
 }
 
-/// It is not stored, and neither is the time of a lock. So the age of a loaded lock counts from `start_time`.
+/// Each archived lock without an equivocation proof, by its sender, at any age: relays complete no transfer
+/// during an outage, nor that of a frozen account. It is not stored.
 #[derive(Default)]
 pub(super) struct LateCreditTable {
-    /// The time and the credits of each archived lock without an equivocation proof, by its sender.
-    archived: BTreeMap<AccountIndex, (Duration, Box<[Credit]>)>,
-    archived_output_count: usize,
-    /// The time of the last lock that `archived` lacks, for want of capacity or because a snapshot has no outputs.
-    unlisted_lock_time: Option<Duration>,
-    /// The first time that the table was given.
-    start_time: Option<Duration>,
-    next_purge_time: Duration,
+    /// With the transfer's total.
+    listed: BTreeMap<AccountIndex, (Amount, Box<[Credit]>)>,
+    /// The keys of `listed`, in the order in which a full table unlists them.
+    listed_totals: BTreeSet<(Amount, AccountIndex)>,
+    listed_output_count: usize,
+    /// An upper bound of the total of each lock whose outputs are unknown, or exceed the capacity.
+    unlisted: BTreeMap<AccountIndex, Amount>,
+    unlisted_total: u128,
     /// With the end of its reuse.
     last_list: Option<(Duration, Arc<LateCredits>)>,
 }
 
 impl LateCreditTable {
-    pub fn insert_archived_lock(&mut self, lock: &RecentLock) {
-        self.remove_archived_lock(lock.account);
-        let credits = Box::<[_]>::from_iter(iter_credits(&lock.batch, lock.index));
-        if self.archived_output_count + credits.len() > MAX_OUTPUTS {
-            self.record_unlisted_lock(lock.locked_at);
-        } else {
-            self.archived_output_count += credits.len();
-            self.archived.insert(lock.account, (lock.locked_at, credits));
+    pub fn insert_lock(&mut self, sender: AccountIndex, transfer: &Transfer) {
+        self.remove_lock(sender);
+        let credits = Box::<[_]>::from_iter(iter_credits(transfer));
+        self.listed_output_count += credits.len();
+        self.listed.insert(sender, (transfer.get_total(), credits));
+        self.listed_totals.insert((transfer.get_total(), sender));
+        while self.listed_output_count > MAX_OUTPUTS
+            && let Some(&(total, sender)) = self.listed_totals.first()
+        {
+            self.insert_unlisted_lock(sender, total);
         }
     }
 
-    pub fn record_unlisted_lock(&mut self, locked_at: Duration) {
-        self.unlisted_lock_time = self.unlisted_lock_time.max(Some(locked_at));
+    pub fn insert_unlisted_lock(&mut self, sender: AccountIndex, max_total: Amount) {
+        self.remove_lock(sender);
+        self.unlisted.insert(sender, max_total);
+        self.unlisted_total += u128::from(max_total.0);
     }
 
-    pub fn remove_archived_lock(&mut self, sender: AccountIndex) {
-        if let Some((_, credits)) = self.archived.remove(&sender) {
-            self.archived_output_count -= credits.len();
+    pub fn remove_lock(&mut self, sender: AccountIndex) {
+        if let Some((total, credits)) = self.listed.remove(&sender) {
+            self.listed_totals.remove(&(total, sender));
+            self.listed_output_count -= credits.len();
+        }
+        self.unlisted_total -= self.unlisted.remove(&sender).map_or(0, |total| total.0.into());
+    }
+
+    /// Bounds each unlisted lock by its sender's balance, and lists those with the highest balances.
+    pub fn list_unlisted_locks(
+        &mut self,
+        get_balance: impl Fn(AccountIndex) -> Amount,
+        read_lock: impl Fn(AccountIndex) -> Option<Transfer>,
+    ) {
+        let mut bounds = Vec::from_iter(
+            self.unlisted.iter().map(|(&sender, &bound)| (bound.min(get_balance(sender)), sender)),
+        );
+        bounds.sort_unstable();
+        let mut output_count = 0;
+        for (bound, sender) in bounds.into_iter().rev() {
+            self.insert_unlisted_lock(sender, bound);
+            if output_count < MAX_OUTPUTS
+                && let Some(transfer) = read_lock(sender)
+            {
+                output_count += transfer.count_outputs();
+                self.insert_lock(sender, &transfer);
+            }
         }
     }
 
-    /// Drops the locks of [`MAX_LATE_LOCK_AGE`], at most once per second.
-    pub fn purge_old_locks(&mut self, now: Duration) {
-        let start_time = *self.start_time.get_or_insert(now);
-        if now >= self.next_purge_time {
-            self.next_purge_time = now.saturating_add(Duration::from_secs(1));
-            self.last_list.take_if(|(end_time, _)| now >= *end_time);
-            self.archived.retain(|_, (locked_at, credits)| {
-                let is_old = is_lock_old(*locked_at, start_time, now);
-                self.archived_output_count -= if is_old { credits.len() } else { 0 };
-                !is_old
-            });
-        }
+    pub fn release_expired_list(&mut self, now: Duration) {
+        self.last_list.take_if(|(end_time, _)| now >= *end_time);
     }
 
     pub fn list_credits(&mut self, recent: &RecentLocks, now: Duration) -> Arc<LateCredits> {
@@ -106,23 +126,24 @@ impl LateCreditTable {
             return list.clone();
         }
         let end_time = now + REUSE_DURATION;
-        let locks = recent.iter_before(end_time.saturating_sub(MIN_LATE_LOCK_AGE));
-        let credits = locks.flat_map(|lock| iter_credits(lock.batch, lock.index));
-        let mut credits = Vec::from_iter(credits.take(MAX_OUTPUTS + 1));
-        let start_time = *self.start_time.get_or_insert(now);
-        let is_complete = credits.len() <= MAX_OUTPUTS
-            && self.unlisted_lock_time.is_none_or(|time| is_lock_old(time, start_time, now));
-        credits.extend(self.archived.values().flat_map(|(_, credits)| credits));
-        let list = LateCredits { credits: is_complete.then_some(credits), totals: OnceLock::new() };
+        let mut credits = Vec::new();
+        for lock in recent.iter_before(end_time.saturating_sub(MIN_LATE_LOCK_AGE)) {
+            credits.extend(iter_credits(&lock.get_transfer().transfer));
+            if credits.len() > MAX_OUTPUTS {
+                break;
+            }
+        }
+        let is_complete = credits.len() <= MAX_OUTPUTS;
+        credits.extend(self.listed.values().flat_map(|(_, credits)| credits));
+        let list = LateCredits {
+            credits: is_complete.then_some(credits),
+            unlisted_total: Amount(self.unlisted_total.try_into().unwrap_or(u64::MAX)),
+            totals: OnceLock::new(),
+        };
         self.last_list.insert((end_time, list.into())).1.clone()
     }
 }
 
-fn is_lock_old(locked_at: Duration, start_time: Duration, now: Duration) -> bool {
-    now.saturating_sub(locked_at.max(start_time)) >= MAX_LATE_LOCK_AGE
-}
-
-fn iter_credits(batch: &HashedBatch, index: u16) -> impl Iterator<Item = Credit> {
-    let transfer = &batch.batch.transfers[usize::from(index)].transfer;
+fn iter_credits(transfer: &Transfer) -> impl Iterator<Item = Credit> {
     transfer.get_outputs().iter().map(|output| (output.recipient, output.amount))
 }

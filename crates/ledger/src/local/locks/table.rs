@@ -1,9 +1,9 @@
 //! The state of all locks, and every change to it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
-    LockPosition, LogPosition, NetworkId, SignedTransfer, Slot, TransferId,
+    Amount, LockPosition, LogPosition, NetworkId, SignedTransfer, Slot, Transfer, TransferId,
     compact::AccountIndex,
     compute_transfer_ids,
     recovery::{LockVote, TransferEntries},
@@ -89,6 +89,23 @@ impl LockTable {
 
     pub fn list_late_credits(&mut self, now: Duration) -> Arc<LateCredits> {
         self.late_credits.list_credits(&self.recent, now)
+    }
+
+    /// Takes the outputs of a snapshot's archived locks from the lock archive. Until then, they are unbounded.
+    pub fn load_late_credits(
+        &mut self,
+        accounts: &AccountStore,
+        read_entry: impl Fn(LockPosition) -> Option<Transfer>,
+    ) {
+        let mut late_credits = mem::take(&mut self.late_credits);
+        let get_balance = |account| accounts.get_table()[account].get_state().balance;
+        late_credits.list_unlisted_locks(get_balance, |account| {
+            let transfer = read_entry(self.get_archived_slot(accounts, account)?.entry?)?;
+            // A stale entry of the archive has a valid checksum.
+            let id = transfer.compute_id(&self.network_id);
+            self.get_locked_id(accounts, account)?.matches(&id).then_some(transfer)
+        });
+        self.late_credits = late_credits;
     }
 
     /// Iterates over the accounts with an archived slot in order, from `start`.
@@ -194,7 +211,7 @@ impl LockTable {
             self.remove_archived_slot(accounts, account);
             self.entries.take_slot(account);
             self.expiries.clear_slot(account);
-            self.late_credits.remove_archived_lock(account);
+            self.late_credits.remove_lock(account);
         }
     }
 
@@ -222,7 +239,7 @@ impl LockTable {
         log: &mut ChangeLog,
         now: Duration,
     ) -> bool {
-        self.late_credits.purge_old_locks(now);
+        self.late_credits.release_expired_list(now);
         let mut output_count = 0;
         while let Some(lock) = self.recent.find_due_lock(now) {
             if output_count >= MAX_ARCHIVED_OUTPUTS {
@@ -285,7 +302,7 @@ impl LockTable {
         }
         self.archive_recent_lock(accounts, log, account);
         // The locks of an equivocator may never end, and must not delay its recipients' refusals.
-        self.late_credits.remove_archived_lock(account);
+        self.late_credits.remove_lock(account);
         let mut archived = self.get_archived_slot(accounts, account).unwrap_or_default();
         let mut entries = Vec::from_iter(archived.entry);
         for (id, transfer) in rivals.into_iter().take(2 - entries.len()) {
@@ -347,7 +364,7 @@ impl LockTable {
         true
     }
 
-    /// Takes a slot of a snapshot, which has neither the time nor the outputs of its lock.
+    /// Takes a slot of a snapshot, which lacks the outputs of its lock. See [`Self::load_late_credits`].
     pub fn load_archived_slot(
         &mut self,
         accounts: &mut AccountStore,
@@ -356,7 +373,7 @@ impl LockTable {
     ) {
         let slot = packed.unpack();
         if slot.is_locked() && slot.proof.is_none() {
-            self.late_credits.record_unlisted_lock(Duration::ZERO);
+            self.late_credits.insert_unlisted_lock(account, Amount(u64::MAX));
         }
         self.set_archived_slot(accounts, account, packed);
     }
@@ -454,7 +471,8 @@ impl LockTable {
             log_position: lock.log_position,
         };
         if slot.proof.is_none() {
-            self.late_credits.insert_archived_lock(&lock.into_owned());
+            let lock = lock.into_owned();
+            self.late_credits.insert_lock(account, &lock.get_transfer().transfer);
         }
         self.remove_recent_lock(accounts, account);
         self.set_archived_slot(accounts, account, pack_slot(&slot));
