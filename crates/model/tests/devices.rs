@@ -1,4 +1,4 @@
-//! An account's devices sign one transfer while at most f validators lie or lose their proposals.
+//! An account's devices sign one transfer while at most f validators lie, whichever others lose their disks.
 
 use std::num::NonZeroUsize;
 
@@ -8,7 +8,7 @@ use quorumpay_model::{Outcome, Search};
 const ONE_BYZANTINE: DeviceModel = DeviceModel {
     validator_count: 4,
     byzantine_count: 1,
-    lossy_count: 0,
+    loss_count: 0,
     ballot_count: 3,
     removed_rule: None,
 };
@@ -20,11 +20,13 @@ fn check_model(model: DeviceModel) -> Outcome<Action> {
 }
 
 #[test]
-fn agreement_holds_with_f_validators_that_lie_or_lose_proposals() {
+fn agreement_holds_with_f_liars_and_further_disk_losses() {
     for model in [
         ONE_BYZANTINE,
-        DeviceModel { byzantine_count: 0, lossy_count: 1, ..ONE_BYZANTINE },
-        DeviceModel { validator_count: 7, lossy_count: 1, ballot_count: 2, ..ONE_BYZANTINE },
+        DeviceModel { loss_count: 3, ballot_count: 2, ..ONE_BYZANTINE },
+        DeviceModel { byzantine_count: 0, loss_count: 1, ballot_count: 2, ..ONE_BYZANTINE },
+        DeviceModel { loss_count: 1, ..ONE_BYZANTINE },
+        DeviceModel { validator_count: 7, byzantine_count: 2, ballot_count: 2, ..ONE_BYZANTINE },
     ] {
         let outcome = check_model(model);
         assert!(outcome.is_success(), "{model:?}: {outcome:#?}");
@@ -32,15 +34,20 @@ fn agreement_holds_with_f_validators_that_lie_or_lose_proposals() {
 }
 
 #[test]
-fn lost_proposals_count_as_a_fault() {
-    let model = DeviceModel { lossy_count: 1, ballot_count: 2, ..ONE_BYZANTINE };
-    assert!(check_model(model).counterexample.is_some());
-}
-
-#[test]
 fn each_rule_is_needed() {
-    for rule in [Rule::RefuseLowerBallots, Rule::AdoptHighestAccepted, Rule::AwaitAcceptance] {
-        let model = DeviceModel { removed_rule: Some(rule), ballot_count: 2, ..ONE_BYZANTINE };
+    for rule in [
+        Rule::RefuseLowerBallots,
+        Rule::AdoptHighestAccepted,
+        Rule::AwaitAcceptance,
+        Rule::RestoreProposals,
+        Rule::FenceAnswers,
+    ] {
+        let model = DeviceModel {
+            removed_rule: Some(rule),
+            loss_count: 1,
+            ballot_count: 2,
+            ..ONE_BYZANTINE
+        };
         assert!(check_model(model).counterexample.is_some(), "{rule:?}");
     }
 }

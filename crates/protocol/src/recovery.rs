@@ -11,6 +11,7 @@ use crate::{
     Statement, Transfer, TransferId, ValidatorIndex, Vote,
     codec::{read_list, read_position, read_validator_list},
     expiry::SlotExpiry,
+    proposal::SignedProposal,
 };
 
 /// Ties replies to one attempt of one validator, so that a recorded reply is useless.
@@ -184,6 +185,8 @@ pub enum ReportEntry {
     Slot(TransferEntries),
     Expiry(Slot, SlotExpiry),
     Network(NetworkEntry),
+    /// The proposal that the reporter has accepted, or a later one without a transfer that it has promised.
+    Proposal(SignedProposal),
 }
 
 /// The sort key of a [`ReportEntry`]. The transfers of one slot can exceed a frame, so a page may end inside it.
@@ -200,6 +203,9 @@ pub enum EntryCursor {
     /// `position` is that in the reporter's [`crate::NetworkEntryTable`].
     Network {
         position: u64,
+    },
+    Proposal {
+        account: u32,
     },
 }
 

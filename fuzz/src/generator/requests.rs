@@ -280,6 +280,7 @@ impl Generator<'_> {
             EntryCursor::from_account(account),
             EntryCursor::Expiry { account },
             EntryCursor::Network { position: account.into() },
+            EntryCursor::Proposal { account },
         ]);
         EntryQuery { start, includes_transfers: self.choose_rarely(2) }
     }
@@ -294,6 +295,9 @@ impl Generator<'_> {
             if this.choose_rarely(2) {
                 let slot = *signed.transfer.get_slot();
                 return ReportEntry::Expiry(slot, this.generate_slot_expiry(slot));
+            }
+            if this.choose_rarely(4) {
+                return ReportEntry::Proposal(*this.generate_proposal());
             }
             if this.choose_rarely(4) {
                 return ReportEntry::Network(this.generate_network_entry());

@@ -54,6 +54,19 @@ impl ProposalTable {
         self.entries.iter().flatten().map(|(account, entry)| (*account, entry.clone())).collect()
     }
 
+    /// Returns the first account from `start` with an entry.
+    pub fn find_account(&self, start: AccountIndex) -> Option<AccountIndex> {
+        self.entries.iter().filter_map(|entries| Some(*entries.range(start..).next()?.0)).min()
+    }
+
+    /// Iterates over the entries of both instances.
+    pub fn iter_account_entries(
+        &self,
+        account: AccountIndex,
+    ) -> impl Iterator<Item = &AcceptorEntry> {
+        self.entries.iter().filter_map(move |entries| entries.get(&account).map(Arc::as_ref))
+    }
+
     /// Returns the size of the entry of `account` after a proposal with `header` and `transfer`.
     pub fn count_entry_bytes(
         &self,
@@ -87,7 +100,7 @@ impl ProposalTable {
             || new_bytes as u128 * u128::from(supply.0) <= RESERVED_BYTES * u128::from(balance.0)
     }
 
-    /// Promises the ballot of `header`, which is not below the promised one, and accepts `transfer`.
+    /// Promises the ballot of `header` unless a higher one is promised, and accepts `transfer`.
     pub fn grant_proposal(
         &mut self,
         account: AccountIndex,
@@ -100,9 +113,12 @@ impl ProposalTable {
             (None, Some(entry)) => (entry.accepted, entry.transfer.clone()),
             (None, None) => (None, None),
         };
+        let promised = (self.get_entry(account, &header).map(|entry| entry.promised))
+            .filter(|promised| promised.ballot > header.ballot)
+            .unwrap_or(header);
         self.insert_entry(
             account,
-            AcceptorEntry { promised: header, accepted, transfer, byte_count }.into(),
+            AcceptorEntry { promised, accepted, transfer, byte_count }.into(),
         );
     }
 

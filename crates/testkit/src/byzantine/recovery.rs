@@ -64,6 +64,8 @@ impl Mutation for ReportMutation {
                 if let ReportEntry::Expiry(_, expiry) = entry {
                     // The owner has signed each of these for another request.
                     mem::swap(&mut expiry.revocation, &mut expiry.cancellation);
+                } else if let ReportEntry::Proposal(signed) = entry {
+                    signed.proposal.ballot.round = u64::MAX;
                 }
             }
         }

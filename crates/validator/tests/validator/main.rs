@@ -24,6 +24,7 @@ mod payments;
 mod prefixed_votes;
 mod preflights;
 mod proofs;
+mod proposals;
 mod queries;
 mod reads;
 mod restart;

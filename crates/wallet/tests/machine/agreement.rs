@@ -680,15 +680,14 @@ fn payroll_shrinks_its_transfer_until_the_upload_fits_a_pause() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: lost disks forget a chosen transfer")]
-fn known_issue_devices_sign_two_transfers_after_more_than_f_disk_losses() {
+fn devices_sign_one_transfer_after_more_than_f_disk_losses() {
     let (mut model, [mut first, mut second]) = create_devices();
     model.reachable = 0..5;
     let chosen = model.sign_payments(&mut first, &[build_payment("a", 1)]);
     (2..5).for_each(|index| model.cluster.replace_disks(index, &[]));
     model.reachable = 2..7;
     let signed = model.sign_payments(&mut second, &[build_payment("b", 1)]);
-    assert_eq!(signed, chosen, "known issue: lost disks forget a chosen transfer");
+    assert_eq!(signed, chosen);
 }
 
 #[test]

@@ -16,6 +16,7 @@ use quorumpay_ledger::HashedBatch;
 use quorumpay_protocol::{
     ArchivePosition, Batch, Incarnation, IncarnationVector, IndexSet, RecordId, Signed,
     SignedTransfer, Slot, ValidatorIndex,
+    proposal::SignedProposal,
     recovery::{
         ArchiveCursor, EntryPage, EntryQuery, ReportEntry, ReportPage, ReportStep, SlotEntry,
         TransferEntries,
@@ -177,6 +178,7 @@ impl Report {
         }
         let (mut slot_entries, mut expiries, mut network_entries) =
             (Vec::new(), Vec::new(), Vec::new());
+        let mut proposals = Vec::new();
         for entry in page.entries {
             match entry {
                 ReportEntry::Slot(mut offered) => {
@@ -189,16 +191,24 @@ impl Report {
                     }
                 }
                 ReportEntry::Network(entry) => network_entries.push(entry),
+                ReportEntry::Proposal(signed) => proposals
+                    .extend(context.ledger.is_new_proposal(&signed.proposal).then_some(signed)),
             }
         }
         if context.ledger.adopt_network_entries(network_entries).is_err()
             || !verify_slot_entries(&context.signer.network, &slot_entries)
             || !verify_expiries(&context.signer.network, &expiries)
+            || SignedProposal::verify_all(
+                context.signer.network.get_id(),
+                &Vec::from_iter(&proposals),
+            )
+            .contains(&false)
             || !self.check_page_order(page.view.get_incarnation(reporter), page.archive_end)
         {
             return;
         }
         context.ledger.adopt_expiries(expiries);
+        proposals.into_iter().for_each(|signed| context.ledger.adopt_proposal(signed));
         let mut includes_transfers = false;
         for mut offered in slot_entries {
             // An earlier entry of this page may have superseded these.

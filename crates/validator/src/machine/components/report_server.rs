@@ -70,6 +70,7 @@ fn may_have_entry_pages(ledger: &Ledger) -> bool {
     locks.may_report_entries()
         || locks.get_expiry_count() > 0
         || ledger.get_network_entries().get_end() > 0
+        || ledger.has_proposals()
 }
 
 impl ReportServer {
@@ -158,8 +159,10 @@ impl ReportServer {
             (self.choose_cutoff(context, permit.connection, challenge), &context.ledger);
         let (locks, mut slots, mut expiries) = (ledger.get_locks(), Vec::new(), Vec::new());
         let (network_entries, mut entries) = (ledger.get_network_entries(), Vec::new());
-        let network_start =
-            (network_entries.get_end() > 0).then_some(EntryCursor::Network { position: 0 });
+        let proposal_start = ledger.has_proposals().then_some(EntryCursor::Proposal { account: 0 });
+        let network_start = (network_entries.get_end() > 0)
+            .then_some(EntryCursor::Network { position: 0 })
+            .or(proposal_start);
         let next = match query.start {
             EntryCursor::Slot { account, .. } => {
                 let (accounts, next) =
@@ -185,7 +188,11 @@ impl ReportServer {
             EntryCursor::Network { position } => {
                 let (listed, next) = network_entries.list_entries(position);
                 entries.extend(listed.into_iter().map(|(_, entry)| ReportEntry::Network(entry)));
-                next.map(|position| EntryCursor::Network { position })
+                next.map(|position| EntryCursor::Network { position }).or(proposal_start)
+            }
+            // It has no cutoff either, because a later ballot replaces an earlier one.
+            EntryCursor::Proposal { account } => {
+                self.list_proposals(ledger, AccountIndex(account), &mut entries)
             }
         };
         let mut page = EntryPage {
@@ -205,6 +212,27 @@ impl ReportServer {
             fill_expiry_page(expiries, &mut page);
             Ok(Response::ReportEntries(signer.sign_statement(&challenge, page).into()))
         });
+    }
+
+    /// Fills a page with the proposals of the accounts from `start`, and returns the start of the next.
+    fn list_proposals(
+        &self,
+        ledger: &Ledger,
+        start: AccountIndex,
+        entries: &mut Vec<ReportEntry>,
+    ) -> Option<EntryCursor> {
+        let mut byte_count = 0;
+        for (index, (account, proposals)) in ledger.iter_proposals(start).enumerate() {
+            if index == self.page_length
+                || byte_count >= TARGET_LIST_BYTES
+                || entries.len() + proposals.len() > MAX_LIST_LENGTH
+            {
+                return Some(EntryCursor::Proposal { account: account.0 });
+            }
+            byte_count += proposals.iter().map(get_encoded_length).sum::<usize>();
+            entries.extend(proposals.into_iter().map(ReportEntry::Proposal));
+        }
+        None
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
