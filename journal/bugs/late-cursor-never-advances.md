@@ -1,33 +1,23 @@
-# A late cursor never advanced at an indexer with fewer sources than a quorum
+# A late cursor never advanced, and the feed stopped
 
 **Found by** a model that tested [the fix for a gap after a late start](late-start-skips-a-gap.md), which caused it. No release has it.
 
-**Symptom.** The first indexer followed two of four validators, and was down at the first start of webhooks. After its return, every restart repeated all payments. After its retention, a restart got 410 from both indexers, and delivered nothing more.
+**Symptom.** The first indexer was down at the first start of webhooks, and the second had expired credits. After the first had returned, every restart repeated all payments. After the retention, a restart got 410 from both indexers, and delivered nothing more.
+That needed a first indexer with fewer sources than a quorum, or one with a permanent gap.
 
-**Cause.** The reader kept the late cursor until the first indexer was complete up to the same time. Such an indexer's complete time is always 0.
+**Cause.** The reader stored only the second indexer's cursor until the first was complete up to the same time, which such an indexer never is. Its position at the first indexer was only in memory.
 
-**Fix.** The reader also takes the first indexer's cursor if its time is 0, that indexer is current and has no gap, and the stream has caught up: it sends a heartbeat, or a payment that was indexed after the late cursor's time.
+**First fix.** The reader took the first indexer's cursor if that had the time 0, and the stream looked caught up. That left the permanent gap, and guessed the end of a stream from a heartbeat.
 
-**Test.** `late_cursor_ends_at_a_current_first_indexer_that_is_never_complete`.
+**Fix.** A late cursor has both parts, and each indexer advances its own. So the state may last for ever, and the guess is deleted, with the rule that suspended repairs.
+A failure of the first indexer no longer drops its part. The reader then tries `oldest` with the check of the other part at once, because it cannot tell an expired cursor from an outage.
 
-## Still open: a permanent gap stops the feed
+| rejected | why |
+| --- | --- |
+| Start from `oldest` only at the first indexer | It needs no late state at all, but no feed starts while that indexer is down. |
+| One ordinary cursor, and a replay of the first indexer up to it | An early credit that fills the first indexer's gap after the replay is skipped silently, if the reader is at the second then. |
+| The first indexer's position with the second's time in one cursor | A second indexer that is never complete needs its own position too. |
 
-The same model reproduced a second trigger, with the default `sources`, in 2 of 2 runs. It is a regression: the build before the fix for a gap after a late start passes.
+**Tests.** `late_feed_resumes_at_a_first_indexer_with_a_permanent_gap_or_without_a_complete_time` and `late_feed_starts_from_oldest_again_if_the_cursor_of_the_first_indexer_has_expired`.
 
-**Steps to reproduce.**
-
-1. Start webhooks for the first time while the first indexer is down and the second has expired credits.
-2. Let the first indexer return with a permanent gap for the account. All 70 payments of the run were delivered.
-3. Let both indexers' retention pass the late cursor. By the code, an outage or the removal of the second indexer has the same effect as its retention.
-4. Restart webhooks. The feed stops with 410, and delivers no further payment.
-
-**Cause.** `FailoverReader::update_cursor` keeps the late cursor while the first indexer reports missing credits. Only the second indexer can advance it, and that one refuses it.
-
-**Suggested fix, not built.** Store the first indexer's own cursor inside the late one, so that a restart resumes there, and needs neither `oldest` nor the check of the late cursor.
-
-The fix that caused this stays, because the former behavior skipped payments silently, whereas this one reports an error.
-
-**Test.** `known_issue_late_cursor_never_advances_at_a_permanent_gap`.
-
-**Not reproduced.** By the code, the cursor also does not advance if the first indexer's complete time has stopped above 0, as after its `sources` were reduced.
-Visiting the second indexer at the repair intervals would cover that, and was not tried.
+**Cost.** The cursor is twice as long in that state, and a silent first indexer takes two timeouts instead of one. `has_missing_credits` is false while the first indexer catches up, as at any start from `oldest`.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::{
     StreamCursor,
+    reader_cursor::ReaderCursor,
     schema::{FeedEvent, StreamRequest, StreamStart},
 };
 
@@ -13,12 +14,6 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 /// A silent one delays the feed by a timeout at each.
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REPAIR_INTERVAL: Duration = Duration::from_secs(300);
-/// Ends the cursor of a feed from `oldest` that has started after expired credits, because the first indexer
-/// has failed. That indexer then starts from `oldest` again, unless a credit after the cursor has expired there.
-/// Its own cursor replaces this one only once it is complete up to the same time, because the other indexer
-/// refuses an earlier time, and may have a credit that the first lacks. An indexer that follows fewer validators
-/// than a quorum is never complete, so its cursor replaces this one once its stream has caught up without a gap.
-const LATE_START_SUFFIX: &str = "-late";
 
 /// The connections to one or more indexers, which `index` selects, and the clocks.
 pub trait FeedSource: Send + Sync {
@@ -59,6 +54,8 @@ pub struct FailoverReader<S: FeedSource> {
     has_delivered: bool,
     /// Whether the next read selects the next indexer.
     is_leaving: bool,
+    /// Whether the last connection has failed with the first indexer's part of a late cursor, which may have expired.
+    has_first_cursor_failed: bool,
     connection: Option<Connection<S::Stream>>,
     connect_time: Duration,
     /// The failed connections since the last result.
@@ -78,19 +75,13 @@ struct Connection<T> {
     late_check: Option<LateCheck<T>>,
 }
 
-/// Presents a cursor with [`LATE_START_SUFFIX`] to the indexer whose stream has started from `oldest`. That
-/// stream would otherwise skip the credits that have expired after the cursor.
+/// Presents the other indexers' cursor to the first indexer, whose stream has started from `oldest` after a
+/// late start. That stream would otherwise skip the credits that have expired after the cursor.
 struct LateCheck<T> {
     cursor: StreamCursor,
     /// Only an event shows that the stream has started, so that a later expiry ends it.
     first_event: Option<FeedEvent>,
     stream: Option<T>,
-}
-
-/// Returns the indexer's cursor in a reader's `text`, and whether that has [`LATE_START_SUFFIX`].
-pub(crate) fn parse_cursor(text: &str) -> Option<(StreamCursor, bool)> {
-    let stripped = text.strip_suffix(LATE_START_SUFFIX);
-    Some((StreamCursor::decode(stripped.unwrap_or(text), None).ok()?, stripped.is_some()))
 }
 
 impl<S: FeedSource> FailoverReader<S> {
@@ -108,6 +99,7 @@ impl<S: FeedSource> FailoverReader<S> {
             indexer_index: 0,
             has_delivered: false,
             is_leaving: false,
+            has_first_cursor_failed: false,
             connection: None,
             connect_time: Duration::ZERO,
             failure_count: 0,
@@ -144,10 +136,10 @@ impl<S: FeedSource> FailoverReader<S> {
                     // An indexer ends a stream that waits for its reader, or whose query has expired.
                     Some(Connection { has_progressed: true, .. }) => {}
                     Some(Connection { has_delivered: true, .. }) => self.select_next_indexer(),
+                    _ if self.select_first_cursor().is_some() => {
+                        self.has_first_cursor_failed = true;
+                    }
                     _ => {
-                        if self.get_pending_late_cursor().is_some() {
-                            self.own_cursors[0] = None;
-                        }
                         self.select_next_indexer();
                         self.failure_count = (self.failure_count + 1) % self.own_cursors.len();
                         if self.failure_count == 0 {
@@ -172,16 +164,17 @@ impl<S: FeedSource> FailoverReader<S> {
             self.source.sleep_until(self.connect_time).await;
             self.connect_time = self.source.get_time() + RECONNECT_INTERVAL;
             let request = self.build_request();
-            let cursor = request.cursor.as_deref().and_then(parse_cursor);
+            let cursor =
+                request.cursor.as_deref().and_then(|text| StreamCursor::decode(text, None).ok());
             let stream = self.source.open_stream(self.indexer_index, &request).await?;
-            let late_cursor = self.get_pending_late_cursor().filter(|_| cursor.is_none());
+            let late_cursor = self.parse_cursor().filter(|_| cursor.is_none());
             self.connection = Some(Connection {
                 stream,
-                complete_time_ms: cursor.map(|(cursor, _)| cursor.complete_time_ms),
+                complete_time_ms: cursor.map(|cursor| cursor.complete_time_ms),
                 has_delivered: false,
                 has_progressed: false,
                 late_check: late_cursor.map(|cursor| LateCheck {
-                    cursor,
+                    cursor: cursor.get_shared(),
                     first_event: None,
                     stream: None,
                 }),
@@ -210,21 +203,26 @@ impl<S: FeedSource> FailoverReader<S> {
         Ok(connection.late_check.take().filter(|_| is_accepted).and_then(|each| each.first_event))
     }
 
-    /// Returns the reader's cursor if it has [`LATE_START_SUFFIX`], and the first indexer is selected.
-    fn get_pending_late_cursor(&self) -> Option<StreamCursor> {
-        let (cursor, is_late) = parse_cursor(self.request.cursor.as_deref()?)?;
-        (is_late && self.indexer_index == 0).then_some(cursor)
+    fn parse_cursor(&self) -> Option<ReaderCursor> {
+        ReaderCursor::parse(self.request.cursor.as_deref()?)
+    }
+
+    /// Returns the first indexer's cursor after a late start, if the next connection presents it.
+    fn select_first_cursor(&self) -> Option<StreamCursor> {
+        let ReaderCursor::Late { first, .. } = self.parse_cursor()? else { return None };
+        first.filter(|_| self.indexer_index == 0 && !self.has_first_cursor_failed)
     }
 
     /// Returns the request with the cursor from which the current indexer repeats the least.
     fn build_request(&self) -> StreamRequest {
         let mut request = self.request.clone();
-        match request.cursor.as_deref().and_then(parse_cursor) {
-            Some((_, true)) if self.indexer_index == 0 => {
-                request.cursor = self.own_cursors[0].map(|own| own.encode(None));
+        match self.parse_cursor() {
+            Some(ReaderCursor::Late { .. }) if self.indexer_index == 0 => {
+                request.cursor = self.select_first_cursor().map(|first| first.encode(None));
                 request.start = StreamStart::Oldest;
             }
-            Some((last, _)) => {
+            Some(cursor) => {
+                let last = cursor.get_shared();
                 let own = self.own_cursors[self.indexer_index]
                     .filter(|own| own.complete_time_ms >= last.complete_time_ms);
                 request.cursor = Some(own.unwrap_or(last).encode(None));
@@ -235,14 +233,13 @@ impl<S: FeedSource> FailoverReader<S> {
     }
 
     fn accept_event(&mut self, mut event: FeedEvent) -> FeedEvent {
-        let is_repairing = self.get_pending_late_cursor().is_some() && !event.has_missing_credits;
         self.update_cursor(&mut event);
         let connection = self.connection.as_mut().expect("it has delivered `event`");
         connection.has_progressed |= connection.has_delivered || !event.payments.is_empty();
         connection.has_delivered = true;
         let is_stalled = self.has_delivered && !event.is_current && event.payments.is_empty();
         let now = self.source.get_time();
-        let is_repair_due = event.has_missing_credits && !is_repairing && now >= self.repair_time;
+        let is_repair_due = event.has_missing_credits && now >= self.repair_time;
         if is_repair_due {
             self.repair_time = now + self.repair_interval;
             self.repair_interval = MAX_REPAIR_INTERVAL.min(2 * self.repair_interval);
@@ -250,15 +247,15 @@ impl<S: FeedSource> FailoverReader<S> {
             self.repair_interval = MIN_REPAIR_INTERVAL;
         }
         self.is_leaving = (is_stalled || is_repair_due) && self.own_cursors.len() > 1;
-        (self.has_delivered, self.failure_count) = (true, 0);
+        (self.has_delivered, self.has_first_cursor_failed, self.failure_count) = (true, false, 0);
         self.request.cursor = Some(event.cursor.clone());
         event
     }
 
     /// Other indexers trust a cursor's time, so it neither falls nor passes the present.
     fn update_cursor(&mut self, event: &mut FeedEvent) {
-        let Some((mut cursor, _)) = parse_cursor(&event.cursor) else { return };
-        let late_cursor = self.get_pending_late_cursor();
+        let Some(cursor) = ReaderCursor::parse(&event.cursor) else { return };
+        let (mut cursor, previous) = (cursor.get_shared(), self.parse_cursor());
         let connection = self.connection.as_mut().expect("it has delivered `event`");
         // A payment's date corrects a local clock that is behind.
         let dates_ms = event.payments.iter().map(|each| each.indexed_at.as_millisecond().max(0));
@@ -270,31 +267,29 @@ impl<S: FeedSource> FailoverReader<S> {
             self.own_cursors.fill(None);
         }
         self.own_cursors[self.indexer_index] = Some(cursor);
-        let is_late_start = match late_cursor {
-            Some(late) => {
-                let has_caught_up = match event.payments.last() {
-                    Some(last) => last.indexed_at.as_millisecond() >= late.complete_time_ms as i64,
-                    // A stream can start with an empty event.
-                    None => connection.has_delivered,
-                };
-                let is_never_complete =
-                    cursor.complete_time_ms == 0 && event.is_current && has_caught_up;
-                let is_behind = event.has_missing_credits
-                    || (cursor.complete_time_ms < late.complete_time_ms && !is_never_complete);
-                cursor = if is_behind { late } else { cursor };
-                is_behind
+        let is_first = self.indexer_index == 0;
+        let next = match previous {
+            Some(ReaderCursor::Late { shared, .. }) if is_first => {
+                // `cursor` must be as useful as `shared` at the other indexers.
+                match event.has_missing_credits || cursor.complete_time_ms < shared.complete_time_ms
+                {
+                    true => ReaderCursor::Late { shared, first: Some(cursor) },
+                    false => ReaderCursor::Shared(cursor),
+                }
             }
-            None if is_start => event.has_expired_credits && self.indexer_index > 0,
-            None => {
-                self.request.cursor.as_ref().is_some_and(|text| text.ends_with(LATE_START_SUFFIX))
+            Some(ReaderCursor::Late { first, .. }) => ReaderCursor::Late { shared: cursor, first },
+            _ if is_start && event.has_expired_credits && !is_first => {
+                ReaderCursor::Late { shared: cursor, first: None }
             }
+            _ => ReaderCursor::Shared(cursor),
         };
-        event.has_missing_credits |= is_late_start;
-        event.cursor = cursor.encode(None) + if is_late_start { LATE_START_SUFFIX } else { "" };
+        event.has_missing_credits |= matches!(next, ReaderCursor::Late { .. }) && !is_first;
+        event.cursor = next.encode();
     }
 
     fn select_next_indexer(&mut self) {
         (self.connection, self.has_delivered, self.is_leaving) = (None, false, false);
+        self.has_first_cursor_failed = false;
         self.indexer_index = (self.indexer_index + 1) % self.own_cursors.len();
     }
 }

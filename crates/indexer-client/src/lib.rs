@@ -7,6 +7,7 @@ mod client;
 mod credential;
 mod feed_reader;
 pub mod filter;
+mod reader_cursor;
 pub mod schema;
 mod stream_cursor;
 mod verified;

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use super::*;
 
 const NOW_MS: u64 = 1_000_000;
+const LATE_START_SUFFIX: &str = "-late";
 
 /// A connection delivers its events, and then fails. One without events is refused.
 #[derive(Default)]
@@ -165,8 +166,13 @@ fn late_cursor_outlasts_a_gap_at_the_first_indexer() {
         let event = read_events(&mut reader, 1).remove(0);
         (event.cursor, event.has_missing_credits)
     });
-    let [first, second] = [build_late(7, 900), build_late(8, 950)].map(|cursor| (cursor, true));
-    assert_eq!(events, [first, second.clone(), second, (build_cursor(3, 950), false)]);
+    let expected = [
+        (build_late(7, 900) + &build_cursor(1, 0), true),
+        (build_late(8, 950) + &build_cursor(1, 0), true),
+        (build_late(8, 950) + &build_cursor(2, 0), false),
+        (build_cursor(3, 950), false),
+    ];
+    assert_eq!(events, expected);
     let late = Some(build_cursor(7, 900));
     assert_eq!(
         *reader.source.requests.lock(),
@@ -184,25 +190,36 @@ fn late_cursor_is_presented_only_after_the_stream_from_oldest_has_started() {
 }
 
 #[test]
-fn late_cursor_ends_at_a_current_first_indexer_that_is_never_complete() {
-    let late = build_cursor(7, 900) + LATE_START_SUFFIX;
-    let connections = vec![vec![build_event(1, 0), build_event(2, 0)], vec![build_event(9, 0)]];
-    let events = read_events(&mut create_reader(Some(late.clone()), connections), 2);
-    let states =
-        Vec::from_iter(events.into_iter().map(|each| (each.cursor, each.has_missing_credits)));
-    assert_eq!(states, [(late, true), (build_cursor(2, 0), false)]);
+fn late_feed_resumes_at_a_first_indexer_with_a_permanent_gap_or_without_a_complete_time() {
+    for has_missing_credits in [true, false] {
+        let late = build_cursor(7, 900) + LATE_START_SUFFIX;
+        let build_first_event = |next| FeedEvent { has_missing_credits, ..build_event(next, 0) };
+        // The stream from `oldest`, and the check of the late cursor.
+        let mut connections = vec![vec![build_first_event(1)], vec![build_first_event(9)]];
+        // The second indexer refuses each request, and the first continues.
+        connections.extend((10..20).flat_map(|next| [vec![], vec![build_first_event(next)]]));
+        let last = read_events(&mut create_reader(Some(late), connections), 11).remove(10);
+        assert_eq!(last.has_missing_credits, has_missing_credits);
+
+        // After a restart, both indexers are down for one round.
+        let connections = vec![vec![], vec![], vec![], vec![build_first_event(20)]];
+        let mut reader = create_reader(Some(last.cursor), connections);
+        assert!(reader.read_event().now_or_never().unwrap().is_err());
+        read_events(&mut reader, 1);
+        let [first, shared] = [build_cursor(19, 0), build_cursor(7, 900)].map(Some);
+        assert_eq!(
+            *reader.source.requests.lock(),
+            [(0, first.clone()), (0, None), (1, shared), (0, first)]
+        );
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the late cursor does not advance")]
-fn known_issue_late_cursor_never_advances_at_a_permanent_gap() {
-    let late = build_cursor(7, 900) + LATE_START_SUFFIX;
-    let build_gap_event = |next| FeedEvent { has_missing_credits: true, ..build_event(next, 0) };
-    // The stream from `oldest`, and the check of the late cursor.
-    let mut connections = vec![vec![build_gap_event(1)], vec![build_gap_event(9)]];
-    // The second indexer refuses each repair, and the first continues.
-    connections.extend((10..20).flat_map(|next| [vec![], vec![build_gap_event(next)]]));
-    let mut reader = create_reader(Some(late.clone()), connections);
-    let events = read_events(&mut reader, 11);
-    assert_ne!(events[10].cursor, late, "known issue: the late cursor does not advance");
+fn late_feed_starts_from_oldest_again_if_the_cursor_of_the_first_indexer_has_expired() {
+    let (shared, first) = (build_cursor(7, 900), build_cursor(1, 0));
+    let connections = vec![vec![], vec![build_event(5, 0)], vec![build_event(9, 900)]];
+    let mut reader = create_reader(Some(format!("{shared}-late{first}")), connections);
+    let cursor = read_events(&mut reader, 1).remove(0).cursor;
+    assert_eq!(cursor, format!("{shared}-late{}", build_cursor(5, 0)));
+    assert_eq!(*reader.source.requests.lock(), [(0, Some(first)), (0, None), (0, Some(shared))]);
 }

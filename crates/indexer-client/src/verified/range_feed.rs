@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     FailoverReader,
-    feed_reader::parse_cursor,
+    reader_cursor::ReaderCursor,
     schema::{Direction, FeedEvent, StreamRequest, StreamStart, decode_file},
 };
 
@@ -129,7 +129,7 @@ fn verify_event(
     event: &FeedEvent,
 ) -> anyhow::Result<Vec<VerifiedPayment>> {
     // Every other indexer would refuse it, or it could name another range in the merged cursor.
-    ensure!(parse_cursor(&event.cursor).is_some(), "its cursor is malformed");
+    ensure!(ReaderCursor::parse(&event.cursor).is_some(), "its cursor is malformed");
     let (payment_count, file_count) = (event.payments.len(), event.certificate_files.len());
     ensure!(
         payment_count == file_count,
