@@ -1,4 +1,4 @@
-# A complete address list is refused (open)
+# A complete address list was refused
 
 **Found by** a model that tested the check for omitted cells.
 
@@ -7,4 +7,11 @@ Quoted cells, tabs, and the headers `account name` and `wallet type` give the sa
 
 **Cause.** `Column::check_other_addresses` in `crates/table/src/address_list.rs` counts a text column whose header has a party's word as one of addresses, and assumes a split even in a quoted cell.
 
-**Possible fix, not tried.** Skip that check if the earlier cells are quoted or the delimiter is a tab, and advise to rename the column if the row is complete.
+**Fix.** The row has the shape of `Smith,Jo,VICTIM,ADDRESS` without its last cell, which must be refused. So the check now asks whether two earlier cells can be one value. They cannot if either is quoted, the delimiter is a tab,
+or a word follows an id such as `17`. A header with `name` or `type` names no column of addresses. For `Lima,John Smith,ADDRESS,ADDRESS` both readings remain, and the error advises quoting.
+
+**Rejected.** Accepting the row if no row has an address in that column: a generator that writes every name as `Last,First` gives such a file.
+
+**Tests.** New cases of `mentioned_address_is_not_listed` and `row_without_its_own_address_is_named`.
+
+**Cost.** `12,Main Street` counts as two cells. If that row also omits its last cell and has another address before its own, the wrong one is listed.

@@ -3,7 +3,7 @@
 //! Only whole cells of one column count, and each row below the header needs an address there. So no
 //! account that the file merely mentions is listed, and no damaged row is skipped.
 
-use std::{cmp::Ordering, collections::BTreeSet, fs::File, io::Read, path::Path};
+use std::{cell::LazyCell, cmp::Ordering, collections::BTreeSet, fs::File, io::Read, path::Path};
 
 use quorumpay_input::{read_to_limit, truncate_middle};
 use quorumpay_protocol::{Address, AddressPrefix};
@@ -11,7 +11,7 @@ use quorumpay_protocol::{Address, AddressPrefix};
 use crate::{
     delimited::{DELIMITERS, MAX_HEADER_OFFSET, RowReader, decode_text, find_row},
     error::{InvalidFile, RowError, RowErrors, TableError},
-    header::find_column,
+    header::{find_column, has_any_word, names_text},
     quoting::check_quotes,
     row::{MAX_CELL_BYTES, Row, is_address, is_blank, trim_cell},
 };
@@ -184,6 +184,7 @@ impl Column {
     ) -> Result<(), RowError> {
         let has_address =
             |index| row.cells.get(index).is_some_and(|cell| resembles_address(cell, prefix));
+        let may_be_split = LazyCell::new(|| self.may_have_split_cell(row));
         let is_shifted = |(origin, has_addresses): (usize, &bool)| {
             let is_possible = match origin.cmp(&self.index) {
                 Ordering::Less => {
@@ -197,11 +198,25 @@ impl Column {
             *has_addresses
                 && is_possible
                 && (2 * self.index).checked_sub(origin).is_some_and(has_address)
+                && (origin > self.index || *may_be_split)
         };
         match address_columns.iter().enumerate().any(is_shifted) {
             true => Err(RowError::AmbiguousAddress),
             false => Ok(()),
         }
+    }
+
+    /// Returns whether two cells before the address may be one value with an unquoted delimiter. No value has
+    /// a tab, and an id such as `17` or `K-17` does not continue with a word.
+    fn may_have_split_cell(&self, row: &Row) -> bool {
+        let quoted_cells = row.list_quoted_cells();
+        let is_split = |index: usize| {
+            let [first, second] = [index - 1, index].map(|index| quote_cell(&row.cells[index]));
+            let is_id = first.contains(char::is_numeric) && !first.contains(' ');
+            quoted_cells[index - 1..=index] == [false; 2]
+                && !(is_id && second.starts_with(char::is_alphabetic))
+        };
+        self.delimiter != b'\t' && (1..self.index).any(is_split)
     }
 
     /// Returns `None` for an empty row, a comment, a title and the header.
@@ -310,9 +325,7 @@ fn has_header_word(text: &str) -> bool {
 }
 
 fn names_party(header: &str) -> bool {
-    let header = header.to_lowercase();
-    has_header_word(&header)
-        || header.split(|c: char| !c.is_alphabetic()).any(|word| PARTY_WORDS.contains(&word))
+    (has_header_word(header) || has_any_word(header, &PARTY_WORDS)) && !names_text(header)
 }
 
 /// Returns whether `text` can be a header, unlike a spreadsheet error, a key or a part of an address.

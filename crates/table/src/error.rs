@@ -98,7 +98,7 @@ pub enum RowError {
     )]
     ShiftedAddress,
     #[error(
-        "an omitted cell may have moved another of its addresses into the address column; give the row a cell for each column, or remove its other addresses"
+        "an omitted cell may have moved another of its addresses into the address column; give the row a cell for each column and quote its text cells, or remove its other addresses"
     )]
     AmbiguousAddress,
     #[error("it starts with `#`, but has an address; delete the row, or the `#`")]

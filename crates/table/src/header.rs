@@ -13,6 +13,12 @@ use crate::{
 
 /// More than a payroll system's export has. It bounds the summary.
 const MAX_LISTED_COLUMNS: usize = 256;
+/// A column whose header has one of these words has numbers, unless it also has one of [`TEXT_WORDS`].
+const MONEY_WORDS: [&str; 9] =
+    ["bonus", "deductions", "fee", "gross", "hours", "net", "salary", "tax", "wage"];
+/// A column whose header has one of these words has text, as `account name` and `tax class` do.
+const TEXT_WORDS: [&str; 8] =
+    ["category", "class", "code", "group", "name", "region", "status", "type"];
 
 /// The headers of the columns, where they differ from the standard ones.
 #[derive(Default, clap::Args)]
@@ -58,6 +64,8 @@ pub struct Header {
     /// The other unused columns, whose values may be currencies. Empty with `--currency-column`.
     pub candidate_currencies: Vec<(usize, String)>,
     pub ignored_columns: Vec<String>,
+    /// The unused columns whose headers name a number.
+    pub money_columns: Vec<usize>,
 }
 
 impl Header {
@@ -101,6 +109,10 @@ impl Header {
         currencies.truncate(MAX_LISTED_COLUMNS);
         let other_names = others.iter().map(|(_, name)| name).filter(|name| !name.is_empty());
         let ignored_columns = Vec::from_iter(other_names.take(MAX_LISTED_COLUMNS).cloned());
+        let money_columns = (others.iter().take(MAX_LISTED_COLUMNS))
+            .filter(|(_, name)| has_any_word(name, &MONEY_WORDS) && !names_text(name))
+            .map(|(index, _)| *index)
+            .collect();
         let mut candidate_currencies = others;
         candidate_currencies.truncate(if named_currency.is_none() {
             MAX_LISTED_COLUMNS
@@ -122,6 +134,7 @@ impl Header {
             currencies,
             candidate_currencies,
             ignored_columns,
+            money_columns,
         }))
     }
 
@@ -151,7 +164,13 @@ pub fn normalize_label(text: &str) -> String {
 }
 
 fn mentions_memo(name: &str) -> bool {
-    name.to_lowercase()
-        .split(|c: char| !c.is_alphabetic())
-        .any(|word| matches!(word, "memo" | "memos"))
+    has_any_word(name, &["memo", "memos"])
+}
+
+pub fn names_text(name: &str) -> bool {
+    has_any_word(name, &TEXT_WORDS)
+}
+
+pub fn has_any_word(name: &str, words: &[&str]) -> bool {
+    name.to_lowercase().split(|c: char| !c.is_alphabetic()).any(|word| words.contains(&word))
 }

@@ -103,7 +103,9 @@ impl<'a, F: FnMut(u64, Output) -> Result<(), RowError>> RowParser<'a, F> {
         let candidate_columns = self.candidate_columns.into_iter().flatten();
         let mut error_lists = ([errors, self.missing_currency_errors].into_iter())
             .chain(candidate_columns.filter_map(CandidateColumn::into_errors))
-            .chain(self.split_values.into_errors().filter(|_| !has_control_total));
+            .chain(
+                self.split_values.into_errors(&header).into_iter().filter(|_| !has_control_total),
+            );
         if let Some(errors) = error_lists.find(|errors| errors.count > 0) {
             return Err(TableError::InvalidRows(errors));
         }

@@ -69,6 +69,21 @@ impl Row {
             && self.metadata.iter().all(|cell| cell.kind != CellKind::Uncalculated)
     }
 
+    /// Returns for each cell of a CSV row whether it is quoted.
+    pub fn list_quoted_cells(&self) -> Vec<bool> {
+        let mut reader =
+            csv_core::ReaderBuilder::new().delimiter(self.delimiter.unwrap_or(b',')).build();
+        let mut output = vec![0; self.source.len()];
+        let mut source =
+            &self.source[self.source.iter().take_while(|byte| **byte == b'\n').count()..];
+        let is_quoted = |_| {
+            let is_quoted = source.starts_with(b"\"");
+            source = &source[reader.read_field(source, &mut output).1..];
+            is_quoted
+        };
+        (0..self.cells.len()).map(is_quoted).collect()
+    }
+
     /// Returns the trimmed text that the cell `index` displays. `name` is its column's, for errors.
     pub fn display_cell(&self, index: usize, name: &'static str) -> Result<Cow<'_, str>, RowError> {
         let bytes = self.cells.get(index).unwrap_or_default();

@@ -14,6 +14,9 @@ use crate::{
 const MONTH_PREFIXES: [&str; 12] =
     ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
 
+/// Bounds the work for a row with very many cells.
+const MAX_CHECKED_COLUMNS: usize = 256;
+
 /// The ambiguous rows of a file, and whether its other rows resolve them.
 #[derive(Default)]
 pub struct SplitValues {
@@ -21,6 +24,16 @@ pub struct SplitValues {
     has_unambiguous_row: bool,
     /// Whether the column after the amount is the memo, or a row has no number there or omits a cell.
     may_have_shifted_cells: bool,
+    /// The columns before the amount, up to [`MAX_CHECKED_COLUMNS`], from the nearest.
+    columns: Vec<PrecedingColumn>,
+}
+
+#[derive(Default)]
+struct PrecedingColumn {
+    /// The cells with a number, less those with other text.
+    number_surplus: i64,
+    /// They are errors if the column has numbers, by its header or in at least half of the rows.
+    split_names: RowErrors,
 }
 
 impl SplitValues {
@@ -33,11 +46,30 @@ impl SplitValues {
             || header.memo == Some(header.amount + 1)
             || row.cells.len() < header.cell_count
             || !is_number(get_text(row, header.amount + 1), None);
+        self.columns.resize_with(header.amount.min(MAX_CHECKED_COLUMNS), Default::default);
+        let name_index = find_split_name(header, row);
+        for (index, column) in (0..header.amount).rev().zip(&mut self.columns) {
+            column.number_surplus += match get_text(row, index) {
+                "" => 0,
+                text if is_number(split_affixes(text).1, None) => 1,
+                _ => -1,
+            };
+            if name_index == Some(index) {
+                column
+                    .split_names
+                    .push(row.number, RowError::SplitValue(join_cells(row, index - 1)));
+            }
+        }
     }
 
     /// Returns the ambiguous rows, unless the file shows that a numeric column follows the amount.
-    pub fn into_errors(self) -> Option<RowErrors> {
-        (self.may_have_shifted_cells || !self.has_unambiguous_row).then_some(self.errors)
+    pub fn into_errors(self, header: &Header) -> Vec<RowErrors> {
+        let columns = (0..header.amount).rev().zip(self.columns).filter(|(index, column)| {
+            column.number_surplus >= 0 || header.money_columns.contains(index)
+        });
+        let errors =
+            (self.may_have_shifted_cells || !self.has_unambiguous_row).then_some(self.errors);
+        errors.into_iter().chain(columns.map(|(_, column)| column.split_names)).collect()
     }
 }
 
@@ -66,11 +98,32 @@ pub fn find_split_value(
     };
     let mut indexes = (0..=header.amount).filter(is_split).peekable();
     indexes.peek()?;
-    let quoted_cells = list_quoted_cells(row);
+    let quoted_cells = row.list_quoted_cells();
     let index = indexes.find(|index| quoted_cells.get(*index..index + 2) == Some(&[false; 2]))?;
+    Some(join_cells(row, index))
+}
+
+fn join_cells(row: &Row, index: usize) -> String {
     let [first, second] =
         [index, index + 1].map(|index| String::from_utf8_lossy(&row.cells[index]));
-    Some(truncate_middle(&format!("{first},{second}"), MAX_CELL_BYTES).into())
+    truncate_middle(&format!("{first},{second}"), MAX_CELL_BYTES).into()
+}
+
+/// Returns the index of the last cell before the amount that is no number, if it may be the second part of a
+/// name such as `Smith,John`, which has moved the amount into the next column.
+fn find_split_name(header: &Header, row: &Row) -> Option<usize> {
+    let has_number = |index| is_number(split_affixes(get_text(row, index)).1, None);
+    let is_name = |index| {
+        let text = get_text(row, index);
+        text.contains(char::is_alphabetic)
+            && text.chars().all(|c| c.is_alphabetic() || " .-'’".contains(c))
+    };
+    (row.delimiter == Some(b',') && has_number(header.amount + 1)).then_some(())?;
+    let index = (1..header.amount).rev().find(|index| !has_number(*index))?;
+    let is_split = is_name(index - 1)
+        && is_name(index)
+        && row.list_quoted_cells().get(index - 1..=index) == Some(&[false; 2]);
+    is_split.then_some(index)
 }
 
 /// Returns whether the cell `index` ends with a number that the next one continues, with a group of
@@ -134,16 +187,4 @@ fn is_split_phrase(row: &Row, index: usize, header: &Header) -> bool {
 fn get_text(row: &Row, index: usize) -> &str {
     let cell = row.cells.get(index).filter(|cell| cell.len() <= MAX_CELL_BYTES);
     cell.and_then(|cell| str::from_utf8(cell).ok()).map_or("", trim_cell)
-}
-
-/// Returns for each cell of a comma-separated `row` whether it is quoted.
-fn list_quoted_cells(row: &Row) -> Vec<bool> {
-    let (mut reader, mut output) = (csv_core::Reader::new(), vec![0; row.source.len()]);
-    let mut source = &row.source[row.source.iter().take_while(|byte| **byte == b'\n').count()..];
-    let is_quoted = |_| {
-        let is_quoted = source.starts_with(b"\"");
-        source = &source[reader.read_field(source, &mut output).1..];
-        is_quoted
-    };
-    (0..row.cells.len()).map(is_quoted).collect()
 }

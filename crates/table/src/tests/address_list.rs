@@ -45,6 +45,13 @@ fn mentioned_address_is_not_listed() {
         "case,name,address,victim\n1,Ana,$A,$B\n2,Ben,$A",
         "victim,address,note\n$B,$A\n$B,$A,second",
         "name,victim,address,beneficiary\nAna,$B,$A,$B\nBen,,$A,$B",
+        "case,owner,address,linked address\n1,John Smith,$A,$B",
+        "case,owner,address,linked address\nK-17,John Smith,$A,$B",
+        "court,owner,address,linked address\n\"Lima\",\"John Smith\",\"$A\",\"$B\"",
+        "court;owner;address;linked address\nLima;\"John Smith\";$A;$B",
+        "court\towner\taddress\tlinked address\nLima\tJohn Smith\t$A\t$B",
+        "court,account name,address,linked address\nLima,John Smith,$A,$B",
+        "court,wallet type,address,linked address\nLima,custodial,$A,$B",
         "Victim:,,$B\nname,address\nAna,$A",
     ] {
         assert_eq!(parse_list(template, None), build_list(&[0]), "{template}");
@@ -81,6 +88,8 @@ fn row_without_its_own_address_is_named() {
         ("name,victim,address\nSmith, Jo,$B,unknown", "row 2: it has 4 cells"),
         ("name,victim,address,note\nSmith,Jo,$B,$A", "row 2: an omitted cell"),
         ("name,Opfer,address,note\nSmith,Jo,$B,$A\nAna,$B,$A,", "row 2: an omitted cell"),
+        ("loss,victim,address,note\n1,200.50,$B,$A", "row 2: an omitted cell"),
+        ("court,owner,address,linked address\nLima,John Smith,$A,$B", "quote its text cells"),
         ("name,address,victim\n$A,$B", "row 2: an omitted cell"),
         ("case,address,Opfer\n1,$A,$B\n$A,$B", "row 3: an omitted cell"),
         ("$A (thief),$B", "row 1: it has several addresses"),

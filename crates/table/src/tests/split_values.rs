@@ -152,8 +152,32 @@ fn total_row_is_no_control_total_if_an_unquoted_comma_may_have_split_it() {
 }
 
 #[test]
+fn text_in_a_numeric_column_before_the_amount_may_be_split() {
+    for template in [
+        "address,name,gross,amount,memo\n$A,Smith,John,5000.00,4200.50",
+        "address,name,Gross pay,tax,amount,memo\n$A,Smith,John,5000.00,799.50,4200.50",
+        "name,Brutto,amount,Steuer,memo,address\nAna,10,9,1,May,$B\nSmith,John,5000,4200,800,$A",
+        "address,name,Lohn,amount,memo\n$A,Smith,John,5000.00,4200.50\n$B,Ana,10.00,9.00,May",
+    ] {
+        let message = parse_template(template).expect_err(template);
+        assert!(message.contains("\"Smith,John\" can be one value"), "{message}");
+    }
+    for template in [
+        "address,last,first,amount,memo\n$A,Smith,John,5000.00,1047",
+        "address,name,gross,amount,memo\n$A,Smith,\"unknown\",5000.00,1047",
+        "address,name,gross,amount,memo\n$A,Smith,n/a,5000.00,1047\n$B,Ana,10.00,9.00,1048",
+        "address,name,team,amount,memo\n$A,Smith,Sales,5000.00,1047\n$B,Ana,7,9.00,1048\n$A,Li,IT,9,1049",
+        "address,name,gross,amount,memo\n$A,Smith,unknown,5000.00,May",
+    ] {
+        parse_template(template).expect(template);
+    }
+    let template = "address,name,gross,amount,memo\n$A,Smith,unknown,5000.00,1047";
+    parse_with_total(template, "5000").unwrap();
+}
+
+#[test]
 #[should_panic(expected = "known issue: an unquoted comma changes an amount")]
 fn known_issue_unquoted_comma_that_gives_an_ordinary_row() {
-    let result = parse_template("address,name,gross,amount,memo\n$A,Smith,John,5000.00,4200.50");
+    let result = parse_template("address,amount,tax\n$A,900.00,180.00\n$B,4,200.50");
     assert!(result.is_err(), "known issue: an unquoted comma changes an amount");
 }
