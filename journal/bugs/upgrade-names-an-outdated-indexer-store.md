@@ -14,7 +14,10 @@
 
 **Cost.** An upgraded indexer that no validator lists has no watermark until one does, as in 0.5.0.
 
-## What remains
+## A validator without a binding
 
 A model that tested the fix stopped an indexer of 0.5.0, wiped one validator, and first started the new indexer on an outdated copy. Three validators refused that store. The recovered one had no binding and accepted it,
-so the watermark named the copy, in 2 of 2 runs. Nothing is lost. `acknowledge_records` should wait for one round of answers with at most f refusals. That is not built, and has no test.
+so the watermark named the copy, in 2 of 2 runs. Nothing is lost.
+
+The indexer now needs f + 1 acceptances, or else one acceptance and no refusal, 2 s after all but f sources have answered. Tolerating f refusals was rejected: usually few validators list the key, and with two the only refusal is the honest one.
+So a faulty source can keep such an indexer without a watermark, which the log reports, until `init --adopt`. The test is `validator_without_a_binding_does_not_name_a_store_that_others_refuse`.

@@ -1,6 +1,6 @@
 //! Lets a source with this indexer in its `history_keys` prune what the store has.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use quorumpay_client::ValidatorConnection;
 use quorumpay_export::StoreWatermark;
@@ -15,6 +15,8 @@ use crate::store::{HistoryStore, StoreError};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The watermark tells the store from each copy that lacks the records of a longer time.
 const WATERMARK_INTERVAL: Duration = Duration::from_secs(5);
+/// How long an absent watermark waits for the answers of the last sources.
+const LATE_REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Outcome {
@@ -23,6 +25,22 @@ pub enum Outcome {
     Refused,
     /// The source does not list this key, or has not answered.
     Ignored,
+}
+
+#[derive(Default)]
+pub struct Outcomes(BTreeMap<ValidatorIndex, Outcome>);
+
+impl Outcomes {
+    /// A validator that has lost its binding accepts any store, and a faulty one may refuse any. So either more
+    /// than `max_faulty` must accept the store, or none may refuse it.
+    fn confirm_store(&self, source_count: usize, max_faulty: usize) -> bool {
+        let accepted_count =
+            self.0.values().filter(|each| matches!(each, Outcome::Accepted(_))).count();
+        accepted_count > max_faulty
+            || (accepted_count > 0
+                && self.0.len() + max_faulty >= source_count
+                && self.0.values().all(|each| *each != Outcome::Refused))
+    }
 }
 
 /// Calls for one `source` must not overlap.
@@ -48,10 +66,15 @@ pub async fn acknowledge_records(
     let version =
         store.run_blocking(move |store| store.get_log().load_store_version(Some(source))).await?;
     let outcome = send_version(version, None).await;
+    store.outcomes.send_modify(|outcomes| {
+        // A timeout does not withdraw an answer.
+        if outcome != Outcome::Ignored || !outcomes.0.contains_key(&source) {
+            outcomes.0.insert(source, outcome);
+        }
+    });
     if outcome != Outcome::Accepted(end) {
         return Ok(outcome);
     }
-    store.acceptance.notify_one();
     let version = version.create_next(rand::random());
     store
         .run_blocking(move |store| store.get_log().save_store_version(Some(source), version))
@@ -74,12 +97,24 @@ pub fn advance_watermark(
 
 /// Advances the watermark whenever the store has new records. Returns only when the store fails.
 ///
-/// An absent watermark is written only once a validator accepts the store: until then, that validator's binding
-/// is the only evidence of which store is the real one.
-pub async fn maintain_watermark(store: Arc<HistoryStore>, watermark: StoreWatermark) -> StoreError {
+/// An absent watermark is written only once the validators confirm the store: until then, their bindings are the
+/// only evidence of which store is the real one.
+pub async fn maintain_watermark(
+    store: Arc<HistoryStore>,
+    watermark: StoreWatermark,
+    source_count: usize,
+    max_faulty: usize,
+) -> StoreError {
     let mut named_count = Some(store.get_published_count());
     if watermark.is_absent() {
-        store.acceptance.notified().await;
+        let is_confirmed = |outcomes: &Outcomes| outcomes.confirm_store(source_count, max_faulty);
+        loop {
+            store.outcomes.subscribe().wait_for(is_confirmed).await.ok();
+            sleep(LATE_REFUSAL_TIMEOUT).await;
+            if is_confirmed(&store.outcomes.borrow()) {
+                break;
+            }
+        }
         named_count = None;
     }
     loop {

@@ -196,7 +196,14 @@ fn start_tasks(
         tasks.spawn(export.clone().run());
     }
     if !sources.store.is_outdated {
-        tasks.spawn(maintain_watermark(sources.store.clone(), config.locate_watermark()));
+        let (store, max_faulty) =
+            (sources.store.clone(), sources.network.get_committee().get_max_faulty());
+        tasks.spawn(maintain_watermark(
+            store,
+            config.locate_watermark(),
+            validators.len(),
+            max_faulty,
+        ));
     }
     tasks.spawn(maintain_log(sources.store.clone()));
     tasks.spawn(sources.clone().monitor_readiness());

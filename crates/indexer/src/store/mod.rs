@@ -108,8 +108,8 @@ pub struct HistoryStore {
     has_retention: bool,
     /// Whether the watermark names another store, so that this one acknowledges nothing.
     pub is_outdated: bool,
-    /// Notified when a validator accepts this store.
-    pub acceptance: tokio::sync::Notify,
+    /// Each source's last answer to this store.
+    pub outcomes: tokio::sync::watch::Sender<crate::acknowledgment::Outcomes>,
     /// Held during a commit. `None` after a failed one, when the log and the indexes may disagree.
     writer: Mutex<Option<IndexWriter>>,
     /// Released last.

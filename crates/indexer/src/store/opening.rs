@@ -98,7 +98,7 @@ impl HistoryStore {
             filter,
             has_retention: config.get_retention().is_some(),
             is_outdated: false,
-            acceptance: Default::default(),
+            outcomes: Default::default(),
             progress_marks: log.load_progress_marks()?.into(),
             network_time_ms: Default::default(),
             sessions: Sessions::start(&log)?,

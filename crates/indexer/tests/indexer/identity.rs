@@ -18,6 +18,19 @@ async fn index_payments(fixture: &mut Fixture, sequences: std::ops::Range<u64>) 
     fixture.archives[0].lock().last_acknowledgment.unwrap().version
 }
 
+/// Indexes one payment, and binds each validator to the version that it has got for that.
+async fn bind_store(fixture: &mut Fixture) {
+    fixture.append_payments(0..1);
+    fixture.restart_indexer();
+    for archive in &fixture.archives {
+        wait_for_value(1, async || archive.lock().acknowledged_count).await;
+    }
+    fixture.stop_indexer().await;
+    for mut archive in fixture.archives.iter().map(|archive| archive.lock()) {
+        archive.accepted_version = archive.last_acknowledgment.map(|last| last.version);
+    }
+}
+
 fn copy_log(fixture: &Fixture) {
     let paths = ["data/log", "hidden"].map(|name| fixture.get_path(name));
     assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
@@ -136,10 +149,7 @@ async fn first_start_without_a_watermark_names_only_a_store_that_a_validator_acc
     let mut fixture = Fixture::start();
     fixture.stop_indexer().await;
     copy_log(&fixture);
-    let bound = index_payments(&mut fixture, 0..1).await;
-    for archive in &fixture.archives {
-        archive.lock().accepted_version = Some(bound);
-    }
+    bind_store(&mut fixture).await;
     // Release 0.5.0 has written none.
     fs::remove_file(find_watermark(&fixture).unwrap()).unwrap();
     fixture.swap_volume("data/log");
@@ -153,5 +163,31 @@ async fn first_start_without_a_watermark_names_only_a_store_that_a_validator_acc
     fixture.append_payments(1..2);
     fixture.restart_indexer();
     wait_for_value(2, async || fixture.archives[0].lock().acknowledged_count).await;
+    wait_for_value(true, async || find_watermark(&fixture).is_some()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn validator_without_a_binding_does_not_name_a_store_that_others_refuse() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    copy_log(&fixture);
+    bind_store(&mut fixture).await;
+    fixture.archives[0].lock().accepted_version = None;
+    fs::remove_file(find_watermark(&fixture).unwrap()).unwrap();
+    fixture.swap_volume("data/log");
+    // Validator 0 accepts the copy several times.
+    fixture.restart_indexer();
+    for count in 2..6 {
+        fixture.append_payments(count - 1..count);
+        wait_for_value(count, async || fixture.archives[0].lock().acknowledged_count).await;
+    }
+    fixture.stop_indexer().await;
+    assert_eq!(find_watermark(&fixture), None);
+
+    // Validator 0 now refuses the original, which the others accept.
+    let copy = fixture.archives[0].lock().last_acknowledgment.unwrap().version;
+    fixture.archives[0].lock().accepted_version = Some(copy);
+    fixture.swap_volume("data/log");
+    fixture.restart_indexer();
     wait_for_value(true, async || find_watermark(&fixture).is_some()).await;
 }
