@@ -3,76 +3,22 @@
 //! Indexers can lack different credits. So each current one is read at once, until one has had all credits or
 //! none is left. An address that waits for an indexer delays no other.
 
-use std::{cmp::Reverse, collections::HashSet, time::Duration};
+use std::{cmp::Reverse, collections::HashSet};
 
-use anyhow::{Result, anyhow};
-use futures::{Stream, StreamExt, future::join_all, stream};
-use quorumpay_indexer_client::{
-    IndexerSource,
-    schema::{AccountCounts, Direction},
-};
+use anyhow::Result;
+use futures::{Stream, StreamExt, stream};
+use quorumpay_indexer_client::{IndexerSource, schema::Direction};
 use quorumpay_protocol::{AccountState, Address, Partition, TransferId};
 use quorumpay_wallet::{Indexers, VerifiedHistory};
 use tokio::{sync::mpsc, time::sleep};
 
-use crate::feed::Batch;
+use crate::{
+    credit_counts::{CreditCount, CreditCounter, RETRY_DELAY},
+    feed::Batch,
+};
 
 /// The addresses that are read at once.
 pub const MAX_CONCURRENT_ADDRESSES: usize = 16;
-const RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// What one current indexer states about the credits of an address.
-struct CreditCount {
-    index: usize,
-    /// With the expired and the missing credits.
-    total: u64,
-    absent_count: u64,
-    has_gap: bool,
-}
-
-/// Returns the counts of those of the indexers at `indexes` that are current.
-async fn read_credit_counts(
-    indexers: &Indexers,
-    indexes: &[usize],
-    address: Address,
-) -> Vec<CreditCount> {
-    let text = indexers.get_network().format_address(&address);
-    let results = join_all(indexes.iter().map(|index| read_counts(indexers, *index, &text))).await;
-    let convert_result = |(index, result): (&usize, Result<_>)| {
-        let AccountCounts { credit_count, gap, .. } = result
-            .inspect_err(|error| {
-                tracing::warn!(address = text, "cannot count the earlier payments: {error:#}");
-            })
-            .ok()?;
-        Some(CreditCount {
-            index: *index,
-            total: credit_count.0.saturating_add(gap.map_or(0, |gap| gap.missing_credit_count.0)),
-            absent_count: gap.map_or(0, |gap| gap.count_absent_payments().1),
-            has_gap: gap.is_some(),
-        })
-    };
-    indexes.iter().zip(results).filter_map(convert_result).collect()
-}
-
-/// Fails unless the indexer at `index` is current, which only a page states.
-async fn read_counts(indexers: &Indexers, index: usize, address: &str) -> Result<AccountCounts> {
-    match indexers.read_history(index, address, None).await?.is_current {
-        true => indexers.read_counts(index, address).await,
-        false => Err(anyhow!("entry {index} of the indexers is not current")),
-    }
-}
-
-/// Repeats its requests until an indexer is current, and returns the highest count.
-pub async fn wait_for_credit_count(indexers: &Indexers, address: Address) -> u64 {
-    let indexes = Partition::select_indexes(&indexers.list_partitions(), &address);
-    loop {
-        let counts = read_credit_counts(indexers, &indexes, address).await;
-        match counts.iter().map(|count| count.total).max() {
-            Some(total) => return total,
-            None => sleep(RETRY_DELAY).await,
-        }
-    }
-}
 
 /// Yields the credits of `addresses` with a date from `start_time_ms`, and a batch that completes each address.
 pub fn read_earlier_payments(
@@ -88,7 +34,7 @@ pub fn read_earlier_payments(
         max_total: 0,
         returned_ids: HashSet::new(),
     }));
-    let reader = Reader { indexers, start_time_ms, sender };
+    let reader = Reader { indexers, counter: CreditCounter::new(indexers), start_time_ms, sender };
     let run_rounds = async move {
         while !backfills.is_empty() {
             let attempts = stream::iter(backfills).map(|backfill| reader.read_address(backfill));
@@ -114,6 +60,7 @@ struct Backfill {
 
 struct Reader<'a> {
     indexers: &'a Indexers,
+    counter: CreditCounter<'a>,
     start_time_ms: i64,
     sender: mpsc::Sender<Batch>,
 }
@@ -122,7 +69,7 @@ impl Reader<'_> {
     /// Reads the indexers that are current. Returns `backfill` if another one may have more credits.
     async fn read_address(&self, mut backfill: Backfill) -> Option<Backfill> {
         let address = backfill.address;
-        let mut counts = read_credit_counts(self.indexers, &backfill.unread_indexes, address).await;
+        let mut counts = self.counter.read_credit_counts(&backfill.unread_indexes, address).await;
         counts.sort_by_key(|count| (count.absent_count, Reverse(count.total)));
         backfill.max_total =
             counts.iter().map(|each| each.total).fold(backfill.max_total, u64::max);

@@ -5,6 +5,7 @@
 
 mod backfill;
 mod config;
+mod credit_counts;
 mod delivery;
 mod endpoint;
 mod feed;

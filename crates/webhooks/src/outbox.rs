@@ -79,9 +79,15 @@ impl Outbox {
         Ok(properties.get(CURSOR_KEY)?.map(|cursor| cursor.value().into()))
     }
 
+    /// Returns whether it has a cursor, and does not show for which addresses.
+    pub fn is_of_release_0_5(&self) -> Result<bool> {
+        let properties = self.database.begin_read()?.open_table(PROPERTIES)?;
+        Ok(properties.get(CURSOR_KEY)?.is_some() && properties.get(START_TIME_KEY)?.is_none())
+    }
+
     /// Forgets the addresses that the feed no longer follows. Returns the endpoint's start time, and those
     /// of `addresses` that are incomplete. An outbox without a cursor gets `start_time_ms`, and one of release
-    /// 0.5.0 at most the time of its creation.
+    /// 0.5.0 at most the time of its creation. All addresses of the latter are incomplete.
     pub fn update_addresses(
         &self,
         addresses: &[Address],
@@ -101,6 +107,8 @@ impl Outbox {
         };
         if stored.is_none() {
             properties.insert(START_TIME_KEY, start_time_ms.to_string().as_str())?;
+        }
+        if !has_cursor {
             incomplete.drain().try_for_each(|address| table.insert(address.0, ()).map(drop))?;
         }
         drop((properties, table));

@@ -17,11 +17,12 @@ use tokio::task::JoinSet;
 
 use crate::{
     Config,
-    backfill::{MAX_CONCURRENT_ADDRESSES, wait_for_credit_count},
+    backfill::MAX_CONCURRENT_ADDRESSES,
     config::IndexerConfig,
+    credit_counts::CreditCounter,
     delivery::Delivery,
     endpoint::Endpoint,
-    feed::{read_batches, wait_for_event},
+    feed::{Batch, read_batches, wait_for_event},
     outbox::Outbox,
 };
 
@@ -33,7 +34,8 @@ pub fn run(config: Config, key: Option<SigningKey>) -> Result<()> {
     start_runtime("webhooks", core_count)?.block_on(run_endpoints(config, key))
 }
 
-/// Stores the start of each endpoint that has none, and returns their names. Only this skips payments.
+/// Stores the start of each endpoint that has none, and the addresses of each outbox of release 0.5.0. Returns
+/// their names. Only this skips payments.
 pub fn initialize_outboxes(config: &Config, key: Option<SigningKey>) -> Result<Vec<String>> {
     start_runtime("webhooks", 1)?.block_on(async {
         let (source, endpoints) = PaymentSource::load(config, key)?;
@@ -45,6 +47,12 @@ pub fn initialize_outboxes(config: &Config, key: Option<SigningKey>) -> Result<V
                     let event = source.open_latest_feed().read_event().await;
                     task.store_start(event.context("cannot find the end of the feed")?)?;
                 }
+                names.push(task.name);
+            } else if task.is_upgraded {
+                let complete_address =
+                    |address| Batch { completed_address: Some(address), ..Batch::default() };
+                let batches = task.added_addresses.into_iter().map(complete_address).collect();
+                task.delivery.commit_batches(batches).context(task.failure)?;
                 names.push(task.name);
             }
         }
@@ -102,6 +110,8 @@ struct EndpointTask {
     cursor: Option<String>,
     start_time_ms: i64,
     added_addresses: HashSet<Address>,
+    /// Whether release 0.5.0 has last used the outbox.
+    is_upgraded: bool,
 }
 
 impl EndpointTask {
@@ -132,12 +142,21 @@ impl PaymentSource {
         };
         let open = || -> Result<_> {
             let outbox = Outbox::open(directory, &file_name, self.network.get_id())?;
+            let is_upgraded = outbox.is_of_release_0_5()?;
             let (start_time_ms, added_addresses) =
                 outbox.update_addresses(&self.addresses, default_time_ms)?;
             let cursor = outbox.read_cursor()?;
             let delivery = Delivery::new(self.network.clone(), endpoint, outbox)?;
             let failure = failure.clone();
-            Ok(EndpointTask { name, failure, delivery, cursor, start_time_ms, added_addresses })
+            Ok(EndpointTask {
+                name,
+                failure,
+                delivery,
+                cursor,
+                start_time_ms,
+                added_addresses,
+                is_upgraded,
+            })
         };
         open().context(failure)
     }
@@ -149,7 +168,8 @@ impl PaymentSource {
     /// A lost outbox looks like a new one, so `latest` may skip nothing here: no address may have a credit.
     async fn start_without_init(&self, mut task: EndpointTask) -> Result<EndpointTask> {
         let event = wait_for_event(&mut self.open_latest_feed(), &task.name, || {}).await;
-        let count_credits = async |address| wait_for_credit_count(&self.indexers, address).await;
+        let counter = CreditCounter::new(&self.indexers);
+        let count_credits = async |address| counter.wait_for_credit_count(address).await;
         let mut counts = stream::iter(self.addresses.iter().copied())
             .map(count_credits)
             .buffer_unordered(MAX_CONCURRENT_ADDRESSES);
@@ -166,7 +186,9 @@ impl PaymentSource {
     }
 
     async fn run_task(self, task: EndpointTask, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let EndpointTask { name, failure, delivery, cursor, start_time_ms, added_addresses } = task;
+        let EndpointTask {
+            name, failure, delivery, cursor, start_time_ms, added_addresses, ..
+        } = task;
         let feed =
             VerifiedFeed::new(self.indexers.clone(), &self.addresses, cursor, StreamStart::Oldest);
         let batches = read_batches(feed, &self.indexers, &added_addresses, start_time_ms, &name);

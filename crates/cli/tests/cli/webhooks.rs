@@ -14,7 +14,7 @@ use axum::{
     routing::{get, post},
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
-use quorumpay_protocol::{CertificateFile, Network};
+use quorumpay_protocol::{CertificateFile, Network, testing::TestNetwork};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use standardwebhooks::Webhook;
@@ -369,4 +369,84 @@ async fn added_address_gets_the_credits_of_each_indexer_with_a_gap() {
     receiver.wait_for_attempts(204, "early", 1).await;
     is_up.store(true, SeqCst);
     receiver.wait_for_attempts(204, "late", 1).await;
+}
+
+/// Removes what release 0.5.0 has not stored from the outbox of the endpoint `shop`.
+fn downgrade_outbox(shell: &Shell) {
+    let disk = quorumpay_storage::OsDisk::new(shell.get_path("outboxes"));
+    let database = quorumpay_wallet::FileStore::open_database(&disk, "shop.redb", 1 << 20).unwrap();
+    let transaction = database.begin_write().unwrap();
+    transaction.delete_table(redb::TableDefinition::<[u8; 32], ()>::new("addresses")).unwrap();
+    let properties = redb::TableDefinition::<&str, &str>::new("properties");
+    transaction.open_table(properties).unwrap().remove("start_time_ms").unwrap();
+    transaction.commit().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn address_that_is_added_during_the_upgrade_gets_its_earlier_payments() {
+    for has_init in [false, true] {
+        let shell = Shell::start_devnet();
+        let [shop, till] = ["shop", "till"].map(|name| shell.create_wallet(name));
+        let receiver = Receiver::start(build_secret(1), 204).await;
+        pay_indexed_order(&shell, "till", &till, "earlier");
+        write_config(&shell, &receiver, &[&shop], "oldest");
+        let process = shell.spawn_command("webhooks --config hooks.toml");
+        // The commit of the second payment also records the delivery of the first.
+        for reference in ["first", "second"] {
+            pay_order(&shell, &shop, reference);
+            receiver.wait_for_attempts(204, reference, 1).await;
+        }
+        drop(process);
+        downgrade_outbox(&shell);
+        if has_init {
+            shell.run_command("webhooks init --config hooks.toml");
+        }
+        write_config(&shell, &receiver, &[&shop, &till], "oldest");
+        let _process = shell.spawn_command("webhooks --config hooks.toml");
+        receiver.wait_for_attempts(204, "earlier", 1).await;
+        pay_order(&shell, &shop, "last");
+        receiver.wait_for_attempts(204, "last", 1).await;
+        let references = receiver.list_references(204);
+        assert!(!has_init || references.iter().filter(|each| *each == "first").count() == 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn silent_indexer_is_not_awaited_for_each_added_address() {
+    const ADDRESS_COUNT: usize = 64;
+    let shell = Shell::start_devnet();
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let mut addresses = Vec::from_iter(
+        (0..ADDRESS_COUNT).map(|index| network.format_address(&TestNetwork::derive_address(index))),
+    );
+    let rows = String::from_iter(addresses.iter().map(|address| format!("{address},1,added\n")));
+    shell.write_file("payroll.csv", format!("address,amount,memo\n{rows}"));
+    shell.run_command(&format!(
+        "wallet payroll payroll.csv --run-id 1 --wallet devnet/wallets/treasury --expected-total {ADDRESS_COUNT} --yes"
+    ));
+    let (shop, receiver) =
+        (shell.create_wallet("shop"), Receiver::start(build_secret(1), 204).await);
+    write_config(&shell, &receiver, &[&shop], "oldest");
+    let process = shell.spawn_command("webhooks --config hooks.toml");
+    pay_order(&shell, &shop, "first");
+    receiver.wait_for_attempts(204, "first", 1).await;
+    drop(process);
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (first, silent) = (&network.get_file().indexers[0], listener.local_addr().unwrap());
+    let connections = Arc::new(Mutex::new(Vec::new()));
+    let accepted = connections.clone();
+    tokio::spawn(async move {
+        while let Ok(connection) = listener.accept().await {
+            accepted.lock().unwrap().push(connection);
+        }
+    });
+    addresses.push(shop);
+    write_config(&shell, &receiver, &Vec::from_iter(&addresses), "oldest");
+    let indexers = format!("indexers = [{{ url = {first:?} }}, {{ url = \"http://{silent}\" }}]\n");
+    shell.write_file("hooks.toml", indexers + &shell.read_file("hooks.toml"));
+    let _process = shell.spawn_command("webhooks --config hooks.toml");
+    receiver.wait_for_attempts(204, "added", ADDRESS_COUNT).await;
+    let request_count = connections.lock().unwrap().len();
+    assert!(request_count < ADDRESS_COUNT, "request_count is {request_count}");
 }
