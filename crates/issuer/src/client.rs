@@ -367,10 +367,27 @@ async fn fetch_entries(
     validator: ValidatorIndex,
     table: &Mutex<NetworkEntryTable>,
 ) -> ExchangeResult<()> {
-    match connections.send_request(validator, Request::GetStatus).await? {
-        Response::Status(status) if status.phase == Phase::Active => {}
-        _ => return Err("it is not active".into()),
+    match fetch_phase(connections, validator).await? {
+        Phase::Active => fetch_stored_entries(connections, validator, table).await,
+        _ => Err("it is not active".into()),
     }
+}
+
+pub(crate) async fn fetch_phase(
+    connections: &Connections,
+    validator: ValidatorIndex,
+) -> ExchangeResult<Phase> {
+    match connections.send_request(validator, Request::GetStatus).await? {
+        Response::Status(status) => Ok(status.phase),
+        _ => Err(INVALID_RESPONSE.into()),
+    }
+}
+
+pub(crate) async fn fetch_stored_entries(
+    connections: &Connections,
+    validator: ValidatorIndex,
+    table: &Mutex<NetworkEntryTable>,
+) -> ExchangeResult<()> {
     let mut next_start = Some(0);
     while let Some(start) = next_start {
         let response = connections.send_request(validator, Request::ListNetworkEntries { start });

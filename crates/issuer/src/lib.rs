@@ -6,6 +6,7 @@
 //! | `baseline` | the orders that are in force, with their references |
 //! | `history` | what a configuration keeps about the seizures of those that it discards |
 //! | `connections`, `client` | hand entries to the validators, and collect quorums of acknowledgments |
+//! | `stored_orders` | the orders of the reachable validators, without a quorum |
 //! | `circulation` | the supply outside treasuries and seized accounts |
 //! | `reissue` | pays a stranded amount from the treasury, once |
 //! | `file` | the files that pass between machines |
@@ -18,6 +19,7 @@ mod file;
 mod history;
 mod proposal;
 mod reissue;
+mod stored_orders;
 
 use std::time::Duration;
 
@@ -29,6 +31,7 @@ pub use proposal::{ConfigTerms, Proposal};
 use quorumpay_protocol::{EntryError, NetworkId, issuer::IssuerError};
 use quorumpay_wallet::WalletError;
 pub use reissue::{RecoveryRequest, Reissue};
+pub use stored_orders::{StoredOrders, fetch_stored_orders};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

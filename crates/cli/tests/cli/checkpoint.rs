@@ -92,6 +92,8 @@ async fn exactly_a_quorum_certifies_balances_that_export_and_verify_offline() {
     run_tool(&test, &format!("checkpoint verify {table}"), 3).await;
     run_tool(&test, &format!("checkpoint export {copy} --from {copy}"), 3).await;
     run_tool(&test, &format!("checkpoint export {table} --from {copy}"), 0).await;
+    // No validator states the issuer's orders.
+    let expected = expected.replace('\n', ",unknown\n").replacen("unknown", "order", 1);
     assert!(fs::read_to_string(&table).unwrap() == expected);
     // In the proof's certificate, in its path, and in the second chunk.
     for (path, offset) in [(&proof, 45), (&proof, 400), (&copy, 700_000)] {

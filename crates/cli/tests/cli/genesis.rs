@@ -14,10 +14,11 @@ use tokio::net::TcpSocket;
 
 use crate::{payroll::format_invalid_recipients, shell::Shell};
 
-const BUILD: &str = "genesis build --network-name main --address-prefix qp --balances balances.csv";
+pub const BUILD: &str =
+    "genesis build --network-name main --address-prefix qp --balances balances.csv";
 
 /// Writes the keys and the descriptor `INDEX.toml` of an operator, and returns its public keys.
-fn describe_operator(shell: &Shell, index: usize, endpoint: &str) -> Value {
+pub fn describe_operator(shell: &Shell, index: usize, endpoint: &str) -> Value {
     let keys = shell.run_command(&format!("genesis keygen --key-directory keys-{index}"));
     shell.run_command(&format!(
         "genesis describe --key-directory keys-{index} --network-name main --name operator-{index} \

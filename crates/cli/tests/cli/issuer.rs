@@ -16,6 +16,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
+    genesis::{BUILD, describe_operator},
     network::{TestCluster, wait_until},
     shell::{Shell, expect_exit_code},
 };
@@ -594,4 +595,46 @@ async fn wallet_service_names_the_freeze_of_a_pending_payment() {
     wait_until(async || (fetch_code().await == "frozen").then_some(())).await;
     shell.run_command(&format!("issuer unfreeze {alice} --reference case-10 {KEYS}"));
     assert_eq!(post_json("payments?wait_ms=60000", &payment).await["status"], "final");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn genesis_from_an_export_has_no_frozen_or_seized_balance() {
+    let test = TestCluster::start_with_options(4, &[1000, 100, 20, 3, 1], |options| {
+        ClusterOptions { validator_settings: toml::toml! { checkpoint_interval_s = 4 }, ..options }
+    })
+    .await;
+    let shell = Shell::new();
+    configure_issuer(&test, &shell);
+    test.settle_transfer(test.keys.sign_transfer(4, 0, &[(0, 1)])).await;
+    for (order, account) in [("seize", 1), ("freeze", 2), ("freeze", 3), ("unfreeze", 3)] {
+        let address = format_address(&test, account);
+        shell.run_command(&format!("issuer {order} {address} --reference case {KEYS}"));
+    }
+    wait_until(async || {
+        let listed = shell.run_command("checkpoint list");
+        (listed["checkpoints"][0]["holders"] == json!([0, 1, 2, 3])).then_some(())
+    })
+    .await;
+    for index in 0..2 {
+        test.get_validator(index).kill().await.unwrap();
+    }
+    shell.run_command("checkpoint export balances.csv");
+    (0..4).for_each(|index| drop(describe_operator(&shell, index, &format!("{index}.example:1"))));
+    let fee_account = format_address(&test, 0);
+    let build = format!(
+        "{BUILD} --fee-account {fee_account} --output-directory out 0.toml 1.toml 2.toml 3.toml"
+    )
+    .replace("--address-prefix qp ", "--address-prefix qpt ");
+    let build_from_balances = format!("{build} --amount-column balance --expected-total 0.001124");
+    assert!(shell.expect_error(3, &build_from_balances).contains("frozen or seized"));
+    shell.run_command(&format!("{build} --expected-total 0.001004"));
+
+    // Without a validator, the orders are unknown.
+    for index in 2..4 {
+        test.get_validator(index).kill().await.unwrap();
+    }
+    let name = format!("data/checkpoint.{:020}", 1);
+    let path = test.get_validator(3).get_log_path().with_file_name(name);
+    shell.run_command(&format!("checkpoint export balances.csv --from {}", path.display()));
+    assert!(shell.expect_error(3, &build_from_balances).contains("frozen or seized"));
 }

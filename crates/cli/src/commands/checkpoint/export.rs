@@ -1,6 +1,6 @@
 //! `quorumpay checkpoint export`.
 
-use std::{io::Write, path::PathBuf};
+use std::{io::Write, path::PathBuf, sync::Arc};
 
 use futures::{StreamExt, stream};
 use quorumpay_checkpoint::CheckpointFile;
@@ -15,6 +15,7 @@ use tokio::runtime::Runtime;
 use super::{
     files::{encode_proof, open_checkpoint, report_invalid},
     list::NO_CHECKPOINT_MESSAGE,
+    orders::ExportedOrders,
     view::{CheckpointView, RowView},
 };
 use crate::{
@@ -44,7 +45,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     check_output_path(&arguments.output)?;
-    let (network, runtime) = (Network::load(&arguments.auditor.network)?, Runtime::new()?);
+    let (network, runtime) =
+        (Arc::new(Network::load(&arguments.auditor.network)?), Runtime::new()?);
     if arguments.from.is_none() {
         runtime.block_on(quorumpay_client::fetch_key_changes(&network));
     }
@@ -66,8 +68,10 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
         account = Some(RowView::new(&network, &proof.row));
     } else {
         let mut file = create_output_file(&arguments.output, DEFAULT_MODE)?;
-        runtime.block_on(source.write_rows(&network, chunk_count, &mut file))?;
+        let mut orders = runtime.block_on(ExportedOrders::fetch(&network, &arguments.auditor));
+        runtime.block_on(source.write_rows(&network, chunk_count, &mut orders, &mut file))?;
         file.commit_contents()?;
+        orders.print_notices(&network, console);
     }
     let text = format!("wrote {} from the checkpoint of {checkpoint}", arguments.output.display());
     Ok(console.print_result(&json!({"checkpoint": checkpoint, "account": account}), text)?)
@@ -122,6 +126,7 @@ impl Source {
         &self,
         network: &Network,
         chunk_count: u32,
+        orders: &mut ExportedOrders,
         file: impl Write,
     ) -> CommandResult {
         let mut writer = csv::Writer::from_writer(file);
@@ -129,7 +134,9 @@ impl Source {
             .map(|index| self.read_chunk(index))
             .buffered(PIPELINE_DEPTH);
         while let Some((_, rows)) = chunks.next().await.transpose()? {
-            rows.iter().try_for_each(|row| writer.serialize(RowView::new(network, row)))?;
+            rows.iter().try_for_each(|row| {
+                writer.serialize((RowView::new(network, row), orders.add_row(row)))
+            })?;
         }
         Ok(writer.flush()?)
     }

@@ -3,6 +3,7 @@
 mod export;
 mod files;
 mod list;
+mod orders;
 mod verify;
 mod view;
 

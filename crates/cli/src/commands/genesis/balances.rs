@@ -18,8 +18,17 @@ pub fn read_balances(
         rows.push((output.recipient, row_number, output.amount));
         Ok(())
     })?;
+    let is_export =
+        ["next_sequence", "credit_count"].iter().all(|name| table.has_ignored_column(name));
+    if is_export && table.has_ignored_column("order") && !table.has_ignored_column("balance") {
+        let problem = "the column `balance` of an export can have frozen or seized balances, which the new \
+                       network would let their owners spend; omit --amount-column. If `order` is \
+                       `unknown`, export again beside a running validator, or remove those balances and \
+                       that column";
+        return Err(InvalidFile::new(path, problem));
+    }
     // Earlier releases settled payments to invalid keys, and their balances are part of the supply.
-    if !["next_sequence", "credit_count"].iter().all(|name| table.has_ignored_column(name)) {
+    if !is_export {
         check_recipients(
             path,
             rows.par_iter().map(|&(address, row_number, _)| (row_number, address)),
