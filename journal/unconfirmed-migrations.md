@@ -21,7 +21,7 @@ If the repeat's slot is already used, the wallet fetches the certificate without
 
 **Cost.** After the migration of an intact SDK store, its unsigned payments need one call, and so does each later payment that equals one of that store's.
 
-**Not covered.** A store that 0.3.0 or 0.4.0 has migrated looks like any other.
+A store that 0.3.0 or 0.4.0 has migrated is [covered in part](bugs/migrated-store-pays-a-damaged-entry.md).
 
 **Tests.** `repeat_that_release_0_3_has_signed_is_sent_only_after_confirmation`, `signed_repeat_that_a_gateway_completes_needs_no_confirmation`,
 `store_without_checksums_makes_only_signed_or_confirmed_payments` and `test_damaged_key_of_format_1_causes_no_second_payment`.

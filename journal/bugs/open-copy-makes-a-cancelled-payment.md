@@ -1,23 +1,40 @@
-# A running copy of a store makes a payment that the original has cancelled
+# A running copy of a store made a payment that the other had cancelled
 
-**Open.** Release 0.5.0 has it too.
+**Found by** a model that tested cancellation and expiry on running processes. Release 0.5.0 has it too.
 
-**Found by** a model that tested cancellation and expiry on running processes.
+**Symptom.** A wallet directory with a stored payment was copied. The copy ran `wallet resume` on a connection that stalled after two responses. `wallet cancel` in the original exited with 0, and the
+copy then made the payment in the next slot. With random delays, 54 of 188 races ended so. Python SDK stores did the same in 5 of 5 runs.
 
-**Steps to reproduce.**
+**Causes.** The marker of a cancellation is a cancelled slot, whose certificate names no author. The earlier tests and the model opened the copy only after the original had stopped.
 
-1. Copy a wallet directory that holds a stored payment.
-2. Start `wallet resume` in the copy, and stall its connection after two responses.
-3. Run `wallet cancel` for that payment in the original. It exits with 0, and nothing is paid.
-4. Restore the connection. The copy makes the payment in the next slot.
+| a store ignored the marker if | fix |
+| --- | --- |
+| It had seen the slot undecided since its opening | That exception is deleted |
+| It had found the slot undecided in its own ballot. Any store finishes a revocation that it sees, so both copies can, and both then took the cancellation for their own | A slot has one author. The ballots of a decision carry a random tag, which a store keeps only while the highest accepted ballot has it. Paxos chooses one value, and so one tag. The other store blocks its payments, and closes another slot if it needs a marker |
+| It had stayed open since it accepted the payment, because only loaded payments were blocked | A copy closes four slots in a row, and an open store takes that for a marker |
 
-A stall before the copy's first response blocks the payment, as it should. With both commands started within 1.5 s and random delays up to 0.4 s, 54 of 188 races made the cancelled payment.
-None made it twice. Python SDK stores did the same in 5 of 5 runs.
+The tag is stored before the second phase, so a lost response or a restart does not cost a store its authorship.
 
-**Cause.** `may_be_cancellation_of_copy` requires `CopyCheck::may_precede_opening`. A store that has seen the slot undecided takes a later cancellation for another device's fence or expiry,
-and signs its loaded payments again. The earlier tests open the copy only after the original has stopped.
+## How an open original can recognize its copy
 
-**Suggested fix, not built.** Block loaded payments after any cancellation that this store has not requested, at least if `has_copied_payments()` holds or the store always runs agreement.
-That costs a confirmation whenever another device closes a slot while this one holds loaded payments. Until then, stop the copy before cancelling.
+| option | result |
+| --- | --- |
+| Any other store's cancellation blocks every stored payment | Each fence would stop the owner's payments in flight |
+| Two cancellations in a row, since no fence follows one | Built. Seed 20 of the simulator's fixed seeds failed: a new payment was blocked |
+| A copy reports `indeterminate` for inherited payments | True, but no restored backup could cancel anything |
+| A copy pays itself, which outdates the original | Histories and webhooks would show it, and an empty or frozen account cannot |
+| Chosen: four in a row, in a store with an identity, while it has stored payments and knows of no other device | Only a device that has never paid, and then cancels repeatedly, causes a needless confirmation |
 
-**Test.** `known_issue_running_copy_makes_a_cancelled_payment`.
+**Tests.** `crates/wallet/tests/machine/running_copies.rs`. One of them interleaves the requests, lost responses and restarts of two copies that both cancel, and failed at its third seed before the fix.
+
+**Cost.** A reopened store needs a repeat of its loaded payments if another device closes a slot at any time before they are made, and no longer only before the first query.
+`fence_blocks_the_stored_payment_of_a_reopened_owner_until_it_is_repeated` replaces the test of the old rule. A moved or restored store takes 20 round trips instead of 5 for a cancellation, until its queue has been empty once.
+
+## What remains
+
+An original that has stayed open since it accepted the payment can still make it:
+
+- if the copy keeps the identity, because neither then knows of a copy (`known_issue_open_original_makes_a_payment_that_its_snapshot_has_cancelled`);
+- if the account has other devices, whose transfers could interrupt the four slots for good, and whose expiries would look like them.
+
+Only an author in the cancellation's certificate closes both. That is a new kind of record, which no relay, indexer or wallet of 0.5.0 reads.

@@ -75,7 +75,7 @@ impl<'a> EqualPayments<'a> {
 }
 
 /// Fails if another device has recently paid one of the `unpaid` rows of `payroll`, or its address in this
-/// run. It reads the certificates that the wallet has followed, from `next_sequence` backward.
+/// run. It reads the certificates that the wallet has followed or imported, from `next_sequence` backward.
 pub async fn check_other_devices<E: From<PayrollError> + From<WalletError>>(
     payroll: &Payroll,
     unpaid: &[(usize, &Payment)],
@@ -86,13 +86,13 @@ pub async fn check_other_devices<E: From<PayrollError> + From<WalletError>>(
     let Some((_, first)) = unpaid.first() else { return Ok(()) };
     let recipients: HashSet<_> = unpaid.iter().map(|(_, row)| row.output.recipient).collect();
     let (mut output_times, mut run_times) = (HashMap::new(), HashMap::new());
-    let (mut sequence, mut latest_time) = (next_sequence, None);
-    while let Some(previous) = sequence.get_previous()
-        && let Some(stored) = read_transfer(previous).await?
-        && let time = compute_vote_time(&stored.certificate)
-        && is_within_window(time, *latest_time.get_or_insert(time))
-    {
-        sequence = previous;
+    let mut latest_time = None;
+    for sequence in (0..next_sequence.0).rev() {
+        let Some(stored) = read_transfer(Sequence(sequence)).await? else { continue };
+        let time = compute_vote_time(&stored.certificate);
+        if !is_within_window(time, *latest_time.get_or_insert(time)) {
+            break;
+        }
         if !stored.is_from_other_device {
             continue;
         }

@@ -393,7 +393,7 @@ impl AcceptorReport {
                 .any(|each| each.get_device_number() == device && each.sequence >= sequence)
     }
 
-    fn find_highest_accepted(&self) -> Option<ProposalHeader> {
+    pub fn find_highest_accepted(&self) -> Option<ProposalHeader> {
         self.states.iter().filter_map(|state| state.body.accepted).max()
     }
 }

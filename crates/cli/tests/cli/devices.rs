@@ -157,6 +157,20 @@ fn device_confirms_rows_that_another_has_paid_under_another_run_id_or_with_anoth
 }
 
 #[test]
+fn restored_device_confirms_rows_that_another_has_paid_under_another_run_id() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("phone", 100);
+    let [shop, clerk] = ["shop", "clerk"].map(|name| shell.create_wallet(name));
+    restore_laptop(&shell);
+    shell.write_file("rows.csv", format!("address,amount,memo\n{shop},10,salary\n"));
+    let payroll = "wallet payroll rows.csv --expected-total 10 --yes";
+    shell.run_command(&format!("{payroll} --wallet phone --run-id 2027-05"));
+    shell.run_command(&format!("wallet pay --wallet phone --to {clerk} --amount 1"));
+    shell.run_command("wallet restore --wallet laptop --device 2");
+    shell.expect_error(11, &format!("{payroll} --wallet laptop --run-id may"));
+}
+
+#[test]
 fn simultaneous_copies_leave_the_account_unlocked() {
     let (shell, shop, _runtime) = start_distant_network();
     let pay = format!("wallet pay --to {shop} --amount 1");

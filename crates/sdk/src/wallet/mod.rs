@@ -124,6 +124,7 @@ impl Wallet {
         let open_machine =
             || WalletMachine::open(network.clone(), key.clone(), store.clone(), rand::random());
         let mut machine = store.repeat_until_cached(open_machine).await??;
+        machine.distrust_migrated_payments();
         options.device.map(|device| machine.set_device(device)).transpose()?;
         machine.commit_changes()?;
         store.force_commit().await?;

@@ -64,6 +64,7 @@ impl<S: Store> WalletMachine<S> {
     pub fn enqueue(&mut self, payments: &[Payment]) -> Result<Vec<PaymentStatus>, WalletError> {
         let mut statuses = self.read_statuses(payments)?;
         let new_payments = self.select_new_payments(payments, &statuses)?.into_iter().cloned();
+        self.report_exported_cancellations(payments, &statuses);
         self.queue_possibly_cancelled(payments, &mut statuses);
         for Payment { key, .. } in payments {
             self.state.apply_to_provisional(key, PaymentEvent::RemoveDeadline);
@@ -88,6 +89,7 @@ impl<S: Store> WalletMachine<S> {
         let payments = std::slice::from_ref(payment);
         let mut statuses = self.read_statuses(payments)?;
         let is_new = !self.select_new_payments(payments, &statuses)?.is_empty();
+        self.report_exported_cancellations(payments, &statuses);
         self.queue_possibly_cancelled(payments, &mut statuses);
         if is_new || self.state.queue.get_provisional().get_payment(&payment.key).is_some() {
             self.state.push_provisional(payment.clone(), deadline);
@@ -102,23 +104,26 @@ impl<S: Store> WalletMachine<S> {
         new_payments: impl IntoIterator<Item = &'a Payment>,
     ) -> Result<(), WalletError> {
         let (missing_transfer_count, mut keys) = (self.state.count_missing_transfers(), Vec::new());
-        for payment @ Payment { key, output } in new_payments {
+        for payment @ Payment { key, .. } in new_payments {
             if self.needs_restore() {
                 return Err(self.explain_error(WalletError::NeedsRestore));
             }
-            if !self.confirmed_keys.contains(key)
-                && (missing_transfer_count > 0
-                    || self.state.is_foreign_output(output)?
-                    || self.state.has_foreign_refund(&output.memo)?
-                    || self.state.is_tagged_payment(payment)?
-                    || self.state.is_changed_payment(payment)?)
-            {
+            if !self.confirmed_keys.contains(key) && self.may_be_repeat(payment)? {
                 keys.push(key.clone());
             }
         }
         keys.is_empty()
             .then_some(())
             .ok_or(WalletError::PossibleRepeat { keys, missing_transfer_count })
+    }
+
+    /// Like [`Self::check_repeats`], but no confirmation exempts `payment`.
+    pub(super) fn may_be_repeat(&self, payment: &Payment) -> Result<bool, WalletError> {
+        Ok(self.state.count_missing_transfers() > 0
+            || self.state.is_foreign_output(&payment.output)?
+            || self.state.has_foreign_refund(&payment.output.memo)?
+            || self.state.is_tagged_payment(payment)?
+            || self.state.is_changed_payment(payment)?)
     }
 
     /// Ends the unsigned payments that `is_repeat` selects, unless the user has confirmed their keys.
@@ -135,14 +140,18 @@ impl<S: Store> WalletMachine<S> {
     /// Detaches the payments that the store had at its opening and that `is_selected` accepts, because a newer copy may
     /// have ended them. One that an earlier release has left unconfirmed waits anyway.
     pub(super) fn block_loaded_payments(&mut self, is_selected: impl Fn(&QueuedPayment) -> bool) {
+        self.block_stored_payments(|each| each.is_loaded && is_selected(each));
+    }
+
+    pub(super) fn block_stored_payments(&mut self, is_selected: impl Fn(&QueuedPayment) -> bool) {
         let unconfirmed_keys = self.state.get_unconfirmed_keys().clone();
         let is_blocked = |each: &QueuedPayment| {
-            each.is_loaded
-                && is_selected(each)
+            is_selected(each)
                 && !self.confirmed_keys.contains(&each.payment.key)
                 && !unconfirmed_keys.contains(&each.payment.key)
         };
-        self.state.apply_to_selected(usize::MAX, is_blocked, &PaymentEvent::DetectCancellation);
+        let stored_count = self.state.queue.get_stored().len();
+        self.state.apply_to_selected(stored_count, is_blocked, &PaymentEvent::DetectCancellation);
     }
 
     /// Exempts `keys` from [`Self::check_repeats`] until the wallet is closed. Payments that a missing
@@ -153,6 +162,7 @@ impl<S: Store> WalletMachine<S> {
             if self.is_possibly_cancelled(&key) {
                 self.state.advance_detached(&key, PaymentEvent::Unblock);
             }
+            self.exported_cancelling_keys.remove(&key);
             self.confirmed_keys.insert(key);
         }
         self.state.retain_unconfirmed_keys(|key| !self.confirmed_keys.contains(key));
@@ -174,12 +184,11 @@ impl<S: Store> WalletMachine<S> {
                 self.state.record_refund_amounts(transfer);
             }
             if is_foreign && transfer.is_cancellation() {
-                if sequence >= self.state.blocking_sequence
-                    && self.copy_check.may_precede_opening(sequence)
-                {
+                if sequence >= self.state.blocking_sequence {
                     self.block_loaded_payments(|each| each.state == PaymentState::Blocked);
                 }
             } else if is_foreign && is_from_other_device {
+                self.state.write_certificate(transfer_id, certificate);
                 self.record_followed_transfer(transfer);
             } else if is_foreign {
                 self.record_transfer_of_copy(transfer);
@@ -215,7 +224,11 @@ impl<S: Store> WalletMachine<S> {
                 Some(output) if *output != payment.output => {
                     return Err(WalletError::KeyConflict(payment.key.clone()));
                 }
-                None if *status == PaymentStatus::Absent => new_payments.push(payment),
+                None if *status == PaymentStatus::Absent
+                    && !self.exported_cancelling_keys.contains(&payment.key) =>
+                {
+                    new_payments.push(payment)
+                }
                 _ => {}
             }
         }

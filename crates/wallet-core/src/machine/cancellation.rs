@@ -16,7 +16,8 @@ use super::{
     payment_state::{PaymentEvent, PaymentState, QueuedPayment},
 };
 use crate::{
-    FailedPayment, IdempotencyKey, Store, UnfinishedPayment, WalletError, payment::FailureCause,
+    FailedPayment, IdempotencyKey, Payment, PaymentStatus, Store, UnfinishedPayment, WalletError,
+    payment::FailureCause,
 };
 
 impl<S: Store> WalletMachine<S> {
@@ -32,10 +33,30 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Like [`Self::list_unfinished`], for an application that may pass the payments back to [`Self::enqueue`]. Until the
-    /// wallet is closed, only [`Self::confirm_repeats`] then makes one that a newer copy may have ended.
+    /// wallet is closed, only [`Self::confirm_repeats`] then makes one that a newer copy may have ended. The first
+    /// repeat of one that is being cancelled only gets that result, even if its key is free by then.
     pub fn export_unfinished(&mut self) -> Vec<UnfinishedPayment> {
         self.has_exported_payments = true;
-        self.list_unfinished()
+        let payments = self.list_unfinished();
+        let keys = payments.iter().map(|each| &each.payment.key);
+        let cancelling_keys = Vec::from_iter(keys.filter(|key| self.is_cancelling(key)).cloned());
+        self.exported_cancelling_keys.extend(cancelling_keys);
+        payments
+    }
+
+    /// Takes admitted `payments` with their `statuses`, and reports each listed one whose cancellation has freed its key.
+    pub(super) fn report_exported_cancellations(
+        &mut self,
+        payments: &[Payment],
+        statuses: &[PaymentStatus],
+    ) {
+        for (Payment { key, .. }, status) in payments.iter().zip(statuses) {
+            if self.exported_cancelling_keys.remove(key) && *status == PaymentStatus::Absent {
+                let error = self.state.get_failure(key).map(FailedPayment::to_error);
+                let error = error.unwrap_or_else(|| WalletError::Cancelled(key.clone()));
+                self.state.results.push((key.clone(), Err(error)));
+            }
+        }
     }
 
     /// Returns the stored payments that have failed, oldest first. Each stays until
@@ -171,6 +192,11 @@ impl<S: Store> WalletMachine<S> {
         self.request_cancellation(keys);
         let selected = self.select_cancellable_keys(&BTreeSet::from_iter(keys));
         let result = self.end_cancelled_payments(keys, &selected);
+        for key in keys {
+            if !self.is_cancelling(key) {
+                self.exported_cancelling_keys.remove(key);
+            }
+        }
         let mut other_keys = keys.iter().filter(|key| !selected.contains(key));
         other_keys.try_for_each(|key| self.check_finished_key(key)).and(result)
     }

@@ -33,8 +33,6 @@ pub(super) struct CopyCheck {
     pending_sequence: Option<Sequence>,
     /// The slot that the check has found unused, and then revoked.
     revoked_sequence: Option<Sequence>,
-    /// The first slot that a quorum has shown without a revocation or a decision.
-    undecided_sequence: Option<Sequence>,
     /// The first bytes of a nonce above that of each query that the validators have shown.
     pub min_query_nonce: [u8; 8],
     /// Whether the check only reads the status, as a dry run does. It then closes no slot.
@@ -89,9 +87,11 @@ impl CopyCheck {
         let knows_transfers = slot.proven_sequence <= slot.sequence + u64::from(slot.has_pending);
         let is_own_slot = self.pending_sequence == Some(slot.sequence) && knows_transfers;
         let is_behind = slot.proven_sequence > slot.sequence && !is_own_slot;
+        // An indexer that returns can still show that the wallet's own transfer has used the slot.
+        let has_unknown_slot = slot.is_stopped || (slot.has_failed_lookup && !knows_transfers);
         if self.is_newest_copy(slot.sequence) && !slot.is_outdated && knows_transfers {
             CopyStatus::Verified
-        } else if slot.is_outdated || (is_behind && (slot.is_stopped || slot.has_failed_lookup)) {
+        } else if slot.is_outdated || (is_behind && has_unknown_slot) {
             CopyStatus::UnknownTransfer
         } else if is_behind {
             // The certificate will show whose transfer has used the slot.
@@ -134,17 +134,6 @@ impl CopyCheck {
         if balance == Amount::ZERO || (slot.has_pending && slot.has_proposal) {
             self.status = CopyStatus::Verified;
         }
-    }
-
-    /// Takes the proof that no store has cancelled the slot with `sequence` yet.
-    pub fn record_undecided_slot(&mut self, sequence: Sequence) {
-        self.undecided_sequence.get_or_insert(sequence);
-    }
-
-    /// Returns whether the cancellation with `sequence` may be older than the wallet's opening. It names no author,
-    /// so a newer copy may then have cancelled any payment that the store had.
-    pub fn may_precede_opening(&self, sequence: Sequence) -> bool {
-        self.undecided_sequence.is_none_or(|undecided| sequence < undecided)
     }
 
     pub fn record_revocation(&mut self, sequence: Sequence) {

@@ -208,12 +208,17 @@ impl<S: Store> WalletMachine<S> {
         self.state.is_from_other_device(transfer)
     }
 
-    /// Returns the transfer with `sequence`, unless it is missing or was imported by a restore.
+    /// Returns the transfer with `sequence`, unless it is missing, or a restore has imported it as another copy's.
     pub fn read_transfer(&self, sequence: Sequence) -> Result<Option<StoredTransfer>, WalletError> {
-        Ok(self.state.find_certificate(sequence)?.map(|certificate| StoredTransfer {
-            is_from_other_device: self.is_from_other_device(&certificate.transfer),
-            certificate,
-        }))
+        let Some(certificate) = self.state.find_certificate(sequence)? else { return Ok(None) };
+        let transfer = &certificate.transfer;
+        // The number does not tell for a transfer from before the store got its present one.
+        let is_from_other_device = self.is_from_other_device(transfer)
+            || match find_key_tag(transfer) {
+                Some(tag) => self.state.has_tagged_output(tag, &transfer.get_outputs()[0])?,
+                None => false,
+            };
+        Ok(Some(StoredTransfer { certificate, is_from_other_device }))
     }
 
     /// Returns the nonce or seed for a transfer of the first `payment_count` payments. `outputs` includes

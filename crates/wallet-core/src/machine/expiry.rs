@@ -25,6 +25,10 @@ impl ExpiryMargin {
         self.level = self.level.saturating_sub(1);
     }
 
+    pub fn record_empty_queue(&mut self) {
+        self.level = 0;
+    }
+
     fn get_duration(&self) -> Option<Duration> {
         let factor = 2u32.saturating_pow(self.level.checked_sub(1)?);
         Some((self.action_duration * MARGIN_FACTOR).max(MIN_MARGIN).saturating_mul(factor))
@@ -103,9 +107,6 @@ impl<S: Store> WalletMachine<S> {
         let WallClock { time, unix_time } = self.wall_clock;
         if std::mem::take(&mut self.is_submission_outdated) {
             self.in_flight.take_if(|action| matches!(action, InFlight::Submit));
-        }
-        if self.state.queue.count_unfinished() == 0 {
-            self.expiry_margin.level = 0;
         }
         let unix_now = (now + unix_time).saturating_sub(time);
         let mut keys = self.state.expire_payments(unix_now);

@@ -24,6 +24,7 @@ mod funds;
 mod interface;
 mod invalid_recipients;
 mod key_tag;
+mod markers;
 mod openings;
 mod ownership;
 mod pauses;
@@ -135,6 +136,8 @@ pub struct WalletMachine<S> {
     confirmed_keys: BTreeSet<IdempotencyKey>,
     /// Whether [`Self::export_unfinished`] was called since the opening.
     has_exported_payments: bool,
+    /// The keys that it has listed while they were being cancelled, until a call reports their result.
+    exported_cancelling_keys: BTreeSet<IdempotencyKey>,
     /// The last transfer of another device that the check for a newer copy has found accepted.
     foreign_proposal: Option<Transfer>,
     recipients: Recipients,
@@ -148,6 +151,8 @@ pub struct WalletMachine<S> {
     preflights: PreflightPolicy,
     copy_check: CopyCheck,
     unpaid_reports: UnpaidReports,
+    /// The consecutive cancellations that the wallet has taken since its opening, while it has had a stored payment.
+    cancelled_slot_count: u32,
     conflict_check: ConflictCheck,
     funds_check: FundsCheck,
     wall_clock: WallClock,
@@ -205,6 +210,7 @@ impl<S: Store> WalletMachine<S> {
             state,
             confirmed_keys: BTreeSet::new(),
             has_exported_payments: false,
+            exported_cancelling_keys: BTreeSet::new(),
             foreign_proposal: None,
             recipients: Recipients::default(),
             nonce_generator: ChaCha20Rng::from_seed(seed),
@@ -216,6 +222,7 @@ impl<S: Store> WalletMachine<S> {
             preflights: PreflightPolicy::default(),
             copy_check: CopyCheck::default(),
             unpaid_reports: UnpaidReports::default(),
+            cancelled_slot_count: 0,
             conflict_check: ConflictCheck::default(),
             funds_check: FundsCheck::default(),
             wall_clock: WallClock::default(),
@@ -398,6 +405,9 @@ impl<S: Store> WalletMachine<S> {
             self.activate_unused_store();
         }
         self.update_backup_differences();
+        if self.state.queue.count_unfinished() == 0 {
+            self.expiry_margin.record_empty_queue();
+        }
         self.state.bind_network(*self.network.get_id());
         self.state.commit()
     }

@@ -408,8 +408,9 @@ impl<S: Store> WalletMachine<S> {
         let certificate = Arc::new(certificate);
         let transfer = &certificate.transfer;
         let is_from_other_device = self.is_from_other_device(transfer);
-        let may_be_cancellation_of_copy = self.may_be_cancellation_of_copy(transfer);
+        let marker_scope = self.find_marker_scope(transfer);
         self.record_unpaid_evidence(transfer);
+        self.record_marker_slot(transfer);
         // If the wallet has built the transfer since its opening, no earlier copy has got past its slot.
         if (self.state.get_open_transfer() == Some(transfer) || transfer.is_cancellation())
             && self.count_signed_payments() > self.state.queue.count_loaded()
@@ -456,8 +457,8 @@ impl<S: Store> WalletMachine<S> {
         });
         self.state.record_expiry_proof(&certificate);
         self.state.withdraw_signed_payments();
-        if may_be_cancellation_of_copy {
-            self.block_loaded_payments(|each| !each.state.is_ending());
+        if let Some(scope) = marker_scope {
+            self.block_marked_payments(scope);
         }
         if !self.state.queue.get_cancelling_keys().is_empty() {
             self.start_copy_check();

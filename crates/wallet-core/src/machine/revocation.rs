@@ -13,12 +13,10 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_driver::{ExpiryOutcome, Failure, Refusal};
 use quorumpay_protocol::{
-    FinalityProof, Sequence, SignedTransfer, Transfer,
+    FinalityProof, Sequence, SignedTransfer,
     codec::get_encoded_length,
     expiry::{Revocation, Suspension},
-    proposal::{
-        AcceptorReport, Ballot, Proposal, ProposalTerms, ProposedTransfer, get_device_number,
-    },
+    proposal::{AcceptorReport, Ballot, Proposal, ProposalTerms, ProposedTransfer},
 };
 
 use super::{
@@ -127,17 +125,6 @@ impl<S: Store> WalletMachine<S> {
         !self.restore.is_stopped() || (is_unconfirmed && self.can_close_slot())
     }
 
-    /// Returns whether a newer copy may have cancelled loaded payments by the `certified` transfer of the next slot.
-    /// A store that has found the slot undecided before its opening, and has the decision, has only been interrupted.
-    pub(super) fn may_be_cancellation_of_copy(&self, certified: &Transfer) -> bool {
-        let sequence = certified.get_slot().sequence;
-        let is_resumed = self.state.backups.is_decision_own && self.state.get_decision().is_some();
-        let has_former_number = (self.state.backups.former_number)
-            .is_some_and(|number| get_device_number(certified) == Some(number));
-        ((certified.is_cancellation() && !is_resumed) || has_former_number)
-            && self.copy_check.may_precede_opening(sequence)
-    }
-
     /// Forgets an action in flight that would complete a transfer of the revoked slot. The caller then returns
     /// another action.
     pub(super) fn abandon_revoked_action(&mut self) {
@@ -208,7 +195,7 @@ impl<S: Store> WalletMachine<S> {
                 self.agreement.ballot_start_time = now;
                 Proposal {
                     slot,
-                    ballot: self.draw_ballot(self.revoker.round),
+                    ballot: self.draw_decision_ballot(self.revoker.round),
                     transfer: None,
                     terms: ProposalTerms {
                         reserved_bytes: get_encoded_length(&candidate) as u32,
@@ -293,12 +280,9 @@ impl<S: Store> WalletMachine<S> {
         }
         match step {
             Step::Promise { candidate, .. } => {
-                if report.transfer.is_none() {
-                    self.state.backups.is_decision_own = true;
-                    self.copy_check.record_undecided_slot(proposal.slot.sequence);
-                    if candidate.is_cancellation() {
-                        self.unpaid_reports.record_undecided_slot(proposal.slot.sequence);
-                    }
+                self.record_decision_author(proposal.ballot, &report);
+                if report.transfer.is_none() && candidate.is_cancellation() {
+                    self.unpaid_reports.record_open_slot();
                 }
                 let decision = report.transfer.unwrap_or(candidate);
                 self.advance_revocation(Step::Accept(proposal.ballot, decision));
@@ -314,10 +298,6 @@ impl<S: Store> WalletMachine<S> {
     /// Takes a state query of the open slot. A store finishes any revocation that it sees, because the one that
     /// sent it may be gone.
     pub(super) fn record_slot_evidence(&mut self, verified: &VerifiedAccountState) {
-        let quorum = self.network.get_committee().get_quorum();
-        if !verified.is_revoked && verified.disclosed_count >= quorum {
-            self.copy_check.record_undecided_slot(self.state.header.next_sequence);
-        }
         if !verified.is_revoked && !self.state.is_revoked() {
             return;
         }

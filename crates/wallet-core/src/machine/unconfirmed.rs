@@ -5,6 +5,12 @@ use super::WalletMachine;
 use crate::{IdempotencyKey, Payment, Store, WalletError};
 
 impl<S: Store> WalletMachine<S> {
+    /// Follows the opening of a store whose layout had no checksums before release 0.3.0. That release and 0.4.0 have
+    /// migrated it without a record, so its unsigned payments need confirmation if it has signed no transfer since.
+    pub fn distrust_migrated_payments(&mut self) {
+        self.state.record_migrated_payments();
+    }
+
     /// Returns the queue index and the key of the first. It and all later payments wait. A used slot
     /// suspends that, so that the wallet fetches its certificate.
     pub(super) fn find_unconfirmed_payment(&self) -> Option<(usize, &IdempotencyKey)> {

@@ -3,7 +3,7 @@
 //! | evidence from after the cancellation or the expiry | why | from |
 //! | --- | --- | --- |
 //! | The wallet knows the account's transfers | Another device may have paid the key | A quorum at the open slot, or a new own transfer |
-//! | The account has a marker, unless the payment was stored with its expiry time | A backup would make the payment | A new own transfer, which outdates a backup; or a closed slot, which blocks its payments |
+//! | The account has a marker, unless the payment was stored with its expiry time | A backup would make the payment | A new own transfer, which outdates a backup; or a [closed slot](super::markers), which blocks its payments |
 //!
 //! So a busy wallet sends no request for either. A refusal leaves no marker, nor can an address without a credit. So a
 //! copy of a store blocks the payments that its original may have ended in that way. `quorumpay_model::backups` and
@@ -29,10 +29,8 @@ pub(super) struct UnpaidReports {
     epoch: u64,
     action_epoch: u64,
     transfer_epoch: u64,
-    /// That of the last ballot that has found no decision. A copy that has an earlier decision takes the
-    /// cancellation for its own, and keeps its payments.
-    undecided_epoch: u64,
-    undecided_sequence: Option<Sequence>,
+    /// The slot and the epoch of the last ballot with which this store has introduced a decision.
+    new_decision: Option<(Sequence, u64)>,
     /// The epoch of each payment that lacks the evidence of the module's first or second row.
     unread_epochs: BTreeMap<IdempotencyKey, u64>,
     unmarked_epochs: BTreeMap<IdempotencyKey, u64>,
@@ -66,10 +64,9 @@ impl UnpaidReports {
         self.transfer_epoch = self.epoch;
     }
 
-    /// Takes the last action's proof that the slot with `sequence` is revoked, and has no decision yet.
-    pub fn record_undecided_slot(&mut self, sequence: Sequence) {
-        (self.undecided_epoch, self.undecided_sequence) = (self.action_epoch, Some(sequence));
-        self.record_open_slot();
+    /// Takes the last action's ballot, with which this store introduces a decision for the slot with `sequence`.
+    pub fn record_new_decision(&mut self, sequence: Sequence) {
+        self.new_decision = Some((sequence, self.action_epoch));
     }
 
     /// Takes the last action's proof that the next slot is open, and has no transfer of another store.
@@ -118,23 +115,28 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn record_unpaid_evidence(&mut self, transfer: &Transfer) {
         let is_own = self.state.get_open_transfer() == Some(transfer)
             && !self.is_from_other_device(transfer);
+        let is_marker = transfer.is_cancellation() && self.can_complete_marker();
         let reports = &mut self.unpaid_reports;
         if is_own {
             reports.unread_epochs.retain(|_, epoch| *epoch > reports.transfer_epoch);
             if !self.state.backups.needs_closed_slot {
                 reports.record_marker(reports.transfer_epoch);
             }
-        } else if transfer.is_cancellation() {
-            reports.record_marker(reports.undecided_epoch);
-            if reports.undecided_sequence == Some(transfer.get_slot().sequence) {
-                self.state.backups.needs_closed_slot = false;
-            }
+        } else if let Some((sequence, epoch)) = reports.new_decision
+            && sequence == transfer.get_slot().sequence
+            && is_marker
+        {
+            reports.record_marker(epoch);
+            self.state.backups.needs_closed_slot = false;
         }
     }
 
     /// Precedes a commit, which stores how a backup may differ in the payments that are still unfinished.
     pub(super) fn update_backup_differences(&mut self) {
         self.state.backups.has_later_expiry = !self.unpaid_reports.shortened_keys.is_empty();
+        if !self.state.has_stored_payments() {
+            self.cancelled_slot_count = 0;
+        }
     }
 
     /// Precedes the change of the proven balance to `balance`. In a copy of a store, it blocks the payments that the

@@ -11,11 +11,11 @@ use quorumpay_driver::PendingReason;
 use quorumpay_protocol::{Amount, Certificate, limits::MAX_OUTPUTS};
 
 use super::{
-    Action, InFlight, RestoreState, RetryReason, WalletMachine,
+    Action, InFlight, RestoreState, RetryReason, StoredStatus, WalletMachine,
     payment_state::{PaymentEvent, PaymentState, QueuedPayment},
 };
 use crate::{
-    IdempotencyKey, MAX_FETCHED_CERTIFICATES, PaymentStatus, Receipt, RequestError, Store,
+    IdempotencyKey, MAX_FETCHED_CERTIFICATES, Payment, PaymentStatus, Receipt, RequestError, Store,
     WalletError, payment::FailureCause,
 };
 
@@ -167,6 +167,34 @@ impl<S: Store> WalletMachine<S> {
         self.state.apply_to_selected(usize::MAX, is_unsigned, &event);
         self.state.apply_to_detached(is_unsigned, &event);
         self.state.results.split_off(result_count)
+    }
+
+    /// Starts to end an abandoned `payment` as cancelled, or as expired if `has_expired`, and returns whether it did.
+    /// That needs an imported history without the payment, and then a closed slot: a lost copy may have signed it for
+    /// the next one, and takes this store's transfers for another device's.
+    pub fn cancel_abandoned_payment(
+        &mut self,
+        payment: &Payment,
+        has_expired: bool,
+    ) -> Result<bool, WalletError> {
+        let key = &payment.key;
+        let Some(number) = self.state.read_number(key)? else { return Ok(false) };
+        if self.state.read_payment(number)? != (payment.clone(), StoredStatus::Indeterminate)
+            || self.needs_restore()
+            || self.may_be_repeat(payment)?
+        {
+            return Ok(false);
+        }
+        self.state.remove_record(number, key);
+        self.state.push_payment(payment.clone());
+        self.state.backups.needs_closed_slot = true;
+        if has_expired {
+            self.state.set_expiry(key, Duration::ZERO)?;
+            self.unpaid_reports.record_earlier_expiry(key.clone());
+        } else {
+            self.prepare_cancellation(std::slice::from_ref(key))?;
+        }
+        Ok(true)
     }
 
     /// Unblocks the queue if no missing transfer can have made its payments, or all are confirmed.

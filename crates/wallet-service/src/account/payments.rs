@@ -232,12 +232,9 @@ impl Payments {
         Ok(failed_keys)
     }
 
-    /// Takes a payment whose signed transfer has lost its slot in the lost part of the store, and that no later one has made.
-    pub fn end_abandoned_payment(&mut self, key: &IdempotencyKey) -> Result<(), ServiceError> {
-        let has_expired =
-            self.get_cached(key)?.record.expires_at.is_some_and(|time| time <= read_microseconds());
-        let status = if has_expired { PaymentStatus::Expired } else { PaymentStatus::Cancelled };
-        self.update_record(key, status, None, None)
+    pub fn has_expired(&self, key: &IdempotencyKey) -> bool {
+        let expires_at = self.cached.get(key.as_str()).and_then(|each| each.record.expires_at);
+        expires_at.is_some_and(|time| time <= read_microseconds())
     }
 
     fn record_transfer(

@@ -326,18 +326,15 @@ impl<'a> Worker<'a> {
             Some(PaymentStatus::Pending) if has_cancellation => {
                 return cancel_payment(machine, key);
             }
-            // The wallet has abandoned it and never signs it again, and the account's history lacks it.
-            Some(PaymentStatus::Indeterminate)
-                if machine.check_repeats([&new.payment]).is_ok()
-                    && machine.iter_unfinished().all(|payment| payment.key != key) =>
-            {
-                if has_cancellation {
-                    results.push((key.clone(), Err(WalletError::Cancelled(key.clone()))));
-                } else if self.view.get_rollback() != Rollback::NONE
-                    && self.view.has_tracked_history()
-                    && machine.get_progress().missing_transfer_count == 0
+            Some(PaymentStatus::Indeterminate) => {
+                let is_history_complete =
+                    self.view.get_rollback() != Rollback::NONE && self.view.has_tracked_history();
+                let has_expired = !has_cancellation && self.payments.has_expired(&key);
+                if (has_cancellation || is_history_complete)
+                    && machine.cancel_abandoned_payment(&new.payment, has_expired)?
                 {
-                    self.payments.end_abandoned_payment(&key)?;
+                    // The record is pending until the wallet has closed a slot.
+                    self.payments.accept_payment(machine, &self.record.name, &new)?;
                 }
             }
             _ => {}

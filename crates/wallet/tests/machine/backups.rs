@@ -198,7 +198,7 @@ fn imported_cancellation_does_not_release_the_blocked_payment_of_a_backup() {
 }
 
 #[test]
-fn reopened_owner_makes_its_payment_unless_the_fence_precedes_its_first_query() {
+fn fence_blocks_the_stored_payment_of_a_reopened_owner_until_it_is_repeated() {
     for has_queried in [false, true] {
         let (mut model, [store, other_store]) = defaults::create_phones();
         let mut other = model.open_default(other_store);
@@ -209,7 +209,7 @@ fn reopened_owner_makes_its_payment_unless_the_fence_precedes_its_first_query() 
         model.run_actions(&mut owner, has_queried.into()).unwrap();
         pay_key(&mut model, &mut other, "b").unwrap();
         let (_, result) = model.run_machine(&mut owner).remove(0);
-        assert_eq!(result.is_ok(), has_queried, "{result:?}");
+        assert!(matches!(result, Err(WalletError::Blocked(_))), "{result:?}");
         owner.enqueue(&[build_payment("a", 1)]).unwrap();
         model.run_machine(&mut owner);
         assert_eq!(model.get_paid_memos(), ["b", "a"]);

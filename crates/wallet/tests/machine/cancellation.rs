@@ -441,12 +441,27 @@ fn checked_wallet_cancels_behind_its_own_pruned_transfer_once_it_can_close_the_n
 }
 
 #[test]
+fn reopened_wallet_cancels_behind_its_own_pruned_transfer_after_an_indexer_outage() {
+    let mut model = Model::new(100);
+    let (_, store) = queue_behind_own_pruned_transfer(&mut model);
+    let mut machine = model.open_machine(store).unwrap();
+    assert_unconfirmed(&mut model, &mut machine, Model::perform_action);
+    model.is_indexer_down = false;
+    assert!(cancel_after_check(&mut model, &mut machine, Model::perform_action));
+}
+
+#[test]
 #[should_panic(expected = "known issue: an own pruned transfer may be another copy's")]
 fn known_issue_reopened_wallet_cannot_cancel_behind_its_own_pruned_transfer() {
     let mut model = Model::new(100);
     let (_, store) = queue_behind_own_pruned_transfer(&mut model);
+    (model.is_indexer_down, model.has_indexer) = (false, false);
+    let mut machine = model.open_machine(store).unwrap();
+    machine.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
+    let results = model.run_actions(&mut machine, 60).unwrap();
+    let (_, result) = results.iter().rfind(|(key, _)| key.as_str() == "a").unwrap();
     assert!(
-        cancel_after_opening(&mut model, store),
+        matches!(result, Err(WalletError::Cancelled(_))),
         "known issue: an own pruned transfer may be another copy's"
     );
 }
@@ -462,6 +477,9 @@ fn backup_behind_its_own_pruned_transfer_cancels_no_payment_that_is_locked_in_th
     model.submit_transfer(signed.unwrap());
     model.set_down_count(0);
     model.is_indexer_down = true;
+    let mut machine = model.open_machine(backup.clone()).unwrap();
+    assert_unconfirmed(&mut model, &mut machine, Model::perform_action);
+    model.is_indexer_down = false;
     assert!(!cancel_after_opening(&mut model, backup));
     model.run_machine(&mut newer);
     assert_eq!(model.get_paid_memos(), ["signed", "a"]);

@@ -472,8 +472,7 @@ fn revocation_is_not_signed_while_the_transfer_may_be_final() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the margin outlasts the queue")]
-fn known_issue_expiry_margin_outlasts_an_empty_queue() {
+fn expiry_margin_ends_with_the_poll_that_empties_the_queue() {
     let mut model = Model::new(100);
     let (_, mut machine) = open_device(&model, 1);
     model.run_machine(&mut machine);
@@ -491,5 +490,5 @@ fn known_issue_expiry_margin_outlasts_an_empty_queue() {
         .map(|(key, expires_at)| PaymentRequest { payment: build_payment(key, 1), expires_at });
     machine.enqueue_requests(&requests).unwrap();
     model.run_machine(&mut machine);
-    assert_eq!(model.get_paid_memos(), ["b", "c"], "known issue: the margin outlasts the queue");
+    assert_eq!(model.get_paid_memos(), ["b", "c"]);
 }

@@ -24,6 +24,7 @@ mod random_copies;
 mod refunds;
 mod repeats;
 mod restore;
+mod running_copies;
 mod signer;
 mod unpaid_reports;
 mod upgrade;

@@ -1,6 +1,6 @@
 //! One key, request or payroll run on two devices, with differing contents.
 
-use quorumpay_protocol::{Amount, Memo, Output, testing::TestNetwork};
+use quorumpay_protocol::{Amount, Certificate, Memo, Output, testing::TestNetwork};
 use quorumpay_wallet::*;
 
 use crate::{
@@ -138,4 +138,29 @@ fn known_issue_two_copies_get_receipts_for_one_payment_if_their_tags_collide() {
         model.certified.len(),
         "known issue: two copies have built the same transfer"
     );
+}
+
+#[test]
+fn stored_transfer_stays_another_devices_after_an_import_or_a_new_device_number() {
+    for is_imported in [false, true] {
+        let (mut model, [store, other_store]) = crate::devices::defaults::create_phones();
+        let (mut first, mut second) = (model.open_default(store), model.open_default(other_store));
+        crate::devices::defaults::restore_wallet(&mut model, &mut second);
+        pay_key(&mut model, &mut second, "own").unwrap();
+        for key in ["a", "b"] {
+            pay_key(&mut model, &mut first, key).unwrap();
+        }
+        model.has_indexer = !is_imported;
+        second.request_restore(RestorePolicy::AllValidators);
+        model.run_actions(&mut second, 60).unwrap();
+        model.certified.values().for_each(|each| second.import_certificate(each).unwrap());
+        second.set_device(2).unwrap();
+        model.run_machine(&mut second);
+        for Certificate { transfer, .. } in model.certified.values() {
+            if let [output] = transfer.get_outputs() {
+                let stored = second.read_transfer(transfer.get_slot().sequence).unwrap().unwrap();
+                assert_eq!(stored.is_from_other_device, output.memo.as_bytes() != b"own");
+            }
+        }
+    }
 }

@@ -498,20 +498,31 @@ fn backup_makes_no_payment_that_was_cancelled_after_an_unconfirmed_restore() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a running copy ignores the cancellation")]
-fn known_issue_running_copy_makes_a_cancelled_payment() {
+fn listed_payment_is_not_made_if_its_cancellation_ends_before_the_repeat() {
+    for has_deadline in [false, true] {
+        let mut model = Model::new(100);
+        let (mut machine, _) = back_up_request(&mut model, build_request(None));
+        end_payment(&mut model, &mut machine, None);
+        let listed = machine.export_unfinished().remove(0).payment;
+        assert!(is_reported_unpaid(&model.run_machine(&mut machine)));
+        match has_deadline {
+            true => drop(machine.enqueue_with_deadline(&listed, EXPIRY).unwrap()),
+            false => drop(machine.enqueue(&[listed]).unwrap()),
+        }
+        assert!(is_reported_unpaid(&model.run_machine(&mut machine)));
+        assert_eq!(model.get_paid_memos(), ["earlier"]);
+        // The application now knows the result, so this is a new request.
+        pay_key(&mut model, &mut machine, "a").unwrap();
+    }
+}
+
+#[test]
+fn listed_key_is_free_once_a_call_has_reported_its_cancellation() {
     let mut model = Model::new(100);
-    let (mut original, store) = back_up_request(&mut model, build_request(None));
-    let mut copy = model.open_default(store);
-    // The copy finds the slot undecided, and its connection then stalls.
-    model.run_actions(&mut copy, 1).unwrap();
-    end_payment(&mut model, &mut original, None);
-    assert!(is_reported_unpaid(&model.run_machine(&mut original)));
-    assert_eq!(model.get_paid_memos(), ["earlier"]);
-    model.run_machine(&mut copy);
-    assert_eq!(
-        model.get_paid_memos(),
-        ["earlier"],
-        "known issue: a running copy ignores the cancellation"
-    );
+    let (mut machine, _) = back_up_request(&mut model, build_request(None));
+    end_payment(&mut model, &mut machine, None);
+    machine.export_unfinished();
+    model.cancel_payments(&mut machine, &["a"]).unwrap();
+    model.run_machine(&mut machine);
+    pay_key(&mut model, &mut machine, "a").unwrap();
 }

@@ -191,6 +191,36 @@ fn store_without_checksums_makes_only_signed_or_confirmed_payments() {
 }
 
 #[test]
+fn migrated_store_confirms_its_unsigned_payments_unless_it_has_signed_since() {
+    for has_signed_since in [false, true] {
+        let mut model = Model::new(100);
+        let payments = ["signed", "queued"].map(|key| build_payment(key, 1));
+        let store = create_old_store(&model, |contents| {
+            let signed = sign_first_transfer(&model, &payments[..1]);
+            // Releases before 0.3.0 sign kind 0.
+            let plain = Transfer::new(*signed.transfer.get_slot(), signed.transfer.get_outputs());
+            let key = TestNetwork::derive_account_key(0);
+            let plain = plain.unwrap().sign(&contents.network_id, &key);
+            contents.pending = Some(if has_signed_since { signed } else { plain });
+            contents.queue = payments.to_vec();
+        });
+        let open_machine = |model: &Model| {
+            let mut machine = model.open_machine(store.clone()).unwrap();
+            machine.distrust_migrated_payments();
+            machine
+        };
+        let mut machine = open_machine(&model);
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos().contains(&"queued"), has_signed_since);
+        machine.confirm_repeats([payments[1].key.clone()]);
+        machine.commit_changes().unwrap();
+        let mut machine = open_machine(&model);
+        model.run_machine(&mut machine);
+        assert_eq!(model.get_paid_memos(), ["signed", "queued"]);
+    }
+}
+
+#[test]
 fn restore_cancellation_and_other_device_confirm_no_payment() {
     for is_signed_repeat in [false, true] {
         let (mut model, store, payments) = create_store_with_a_misread_fee(is_signed_repeat);

@@ -182,11 +182,101 @@ async fn signed_payment_that_has_expired_in_the_lost_part_ends_as_expired() {
     }
     service.wait_until_idle().await;
     service.copy_store(None, true).await;
-    let restore_account =
-        async || service.post_json("/v1/accounts/user-0/restore", &json!({})).await.1;
-    wait_until(async || (restore_account().await["missing_transfer_count"] == "0").then_some(()))
-        .await;
+    service.import_history().await;
     assert_eq!(service.make_payment(&payment).await["status"], "expired");
+}
+
+impl TestService {
+    /// Runs `step` while no gateway or validator runs, so that none keeps a transfer.
+    async fn run_without_servers(&mut self, step: impl AsyncFnOnce(&mut Self)) {
+        let ids = (0..2).map(ProcessId::gateway).chain((0..4).map(ProcessId::validator));
+        for id in ids.clone() {
+            self.network.cluster.get_process(id).kill().await.unwrap();
+        }
+        step(self).await;
+        ids.for_each(|id| self.network.cluster.get_process(id).start().unwrap());
+    }
+
+    async fn request_order_cancellation(&self) {
+        let path = "/v1/accounts/user-0/payments/order/cancel?wait_ms=0";
+        assert_eq!(self.post_json(path, &json!({})).await.0, 202);
+    }
+
+    async fn import_history(&self) {
+        let restore_account =
+            async || self.post_json("/v1/accounts/user-0/restore", &json!({})).await.1;
+        wait_until(async || {
+            (restore_account().await["missing_transfer_count"] == "0").then_some(())
+        })
+        .await;
+    }
+
+    /// Returns a service whose backup has the signed payment "order", and the confirmed repeat of that. A closed slot
+    /// has blocked the payment, and later ones have passed it until the open wallet owns its slot again.
+    async fn start_with_blocked_order() -> (Self, Value) {
+        let mut service = Self::prepare_with_indexers(8, 1, 1, None).await.start_instances().await;
+        assert_eq!(service.pay_order("first").await, "final");
+        let mut payment = service.build_payment("user-0", "order", "2");
+        service
+            .run_without_servers(async |service| {
+                assert_eq!(service.submit_payment(&payment).await.0, 202);
+                service.copy_store(None, false).await;
+                service.request_order_cancellation().await;
+            })
+            .await;
+        assert_eq!(service.wait_for_outcome("user-0", "order").await["status"], "cancelled");
+        service.copy_store(None, true).await;
+        service.restore_store().await;
+        for index in 0..5 {
+            assert_eq!(service.pay_order(&format!("order-{index}")).await, "final");
+        }
+        payment["confirm_repeat"] = true.into();
+        (service, payment)
+    }
+}
+
+#[tokio::test]
+async fn later_backup_makes_no_payment_that_an_earlier_one_has_cancelled() {
+    let (mut service, confirmed) = TestService::start_with_blocked_order().await;
+    let [backup, earlier, later] =
+        ["backup", "earlier", "later"].map(|name| service.directory.path().join(name));
+    service
+        .run_without_servers(async |service| {
+            assert_eq!(service.submit_payment(&confirmed).await.0, 202);
+            replace_directory(&backup, &earlier);
+            service.copy_store(None, false).await;
+            replace_directory(&backup, &later);
+            replace_directory(&earlier, &backup);
+            service.copy_store(None, true).await;
+            service.request_order_cancellation().await;
+        })
+        .await;
+    service.import_history().await;
+    let payment = service.build_payment("user-0", "order", "2");
+    assert_eq!(service.make_payment(&payment).await["status"], "cancelled");
+
+    replace_directory(&later, &backup);
+    service.copy_store(None, true).await;
+    let result = wait_until(async || {
+        let result = service.get_json("/v1/accounts/user-0/payments/order").await.1;
+        (result["status"] == "final" || result["error"]["code"] == "blocked").then_some(result)
+    })
+    .await;
+    assert_eq!(result["status"], "pending");
+}
+
+#[tokio::test]
+async fn confirmed_repeat_of_a_payment_that_the_lost_part_has_made_is_not_cancelled() {
+    let (mut service, confirmed) = TestService::start_with_blocked_order().await;
+    assert_eq!(service.make_payment(&confirmed).await["status"], "final");
+    service
+        .run_without_servers(async |service| {
+            service.copy_store(None, true).await;
+            service.request_order_cancellation().await;
+        })
+        .await;
+    service.import_history().await;
+    assert_eq!(service.make_payment(&confirmed).await["status"], "indeterminate");
 }
 
 #[tokio::test]

@@ -14,28 +14,36 @@ pub(crate) struct BackupDifferences {
     pub needs_closed_slot: bool,
     /// It has the payment with a later expiry time, or with none.
     pub has_later_expiry: bool,
-    /// It has not decided the revoked slot, because this store's ballot has found that undecided.
-    pub is_decision_own: bool,
+    /// It is the store from which this one was copied, and may have stayed open since it accepted the payment.
+    pub has_original: bool,
 }
 
 impl<S: Store> State<S> {
     /// Follows the loading of the payments. An idle store without an identity needs no read.
     pub(super) fn load_backups(&mut self) -> Result<(), WalletError> {
-        if self.has_stored_payments() || self.is_revoked() {
+        if self.has_stored_payments() {
             let stored = self.staged.read(&self.store, StoreKey::BackupDifferences)?;
             self.backups = stored.unwrap_or_default();
             self.committed_backups = self.backups;
         }
         let identity = self.store.get_identity().filter(|_| self.store.has_durable_identity());
         if let Some(identity) = identity.filter(|identity| !identity.is_empty()) {
+            self.has_queue_identity = true;
             let stored: Option<Vec<u8>> = self.staged.read(&self.store, StoreKey::QueueIdentity)?;
             self.new_queue_identity =
                 (stored.as_ref() != Some(&identity)).then_some((identity, stored.is_some()));
+            self.backups.has_original |=
+                matches!(self.new_queue_identity, Some((_, true))) && self.has_stored_payments();
         }
         Ok(())
     }
 
-    fn has_stored_payments(&self) -> bool {
+    /// Returns whether a copy of this store can tell that it is one.
+    pub fn has_queue_identity(&self) -> bool {
+        self.has_queue_identity
+    }
+
+    pub fn has_stored_payments(&self) -> bool {
         !self.queue.get_stored().is_empty() || !self.detached.is_empty()
     }
 
@@ -47,9 +55,7 @@ impl<S: Store> State<S> {
     /// Precedes a commit. The identity alone causes none.
     pub(super) fn stage_backups(&mut self) {
         if !self.has_stored_payments() {
-            // A payment can still be stored before the revoked slot is closed.
-            let is_decision_own = self.backups.is_decision_own && self.is_revoked();
-            self.backups = BackupDifferences { is_decision_own, ..BackupDifferences::default() };
+            self.backups = BackupDifferences::default();
         }
         if std::mem::replace(&mut self.committed_backups, self.backups) != self.backups {
             self.staged.write(StoreKey::BackupDifferences, &self.backups);

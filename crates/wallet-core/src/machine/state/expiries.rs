@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_protocol::{Certificate, Output, Sequence, proposal::ProposedTransfer};
 
-use super::{CertificateCache, DETACHED_VERSION, EXPIRY_VERSION, State, StoreKey};
+use super::{CertificateCache, DETACHED_VERSION, DecisionTag, EXPIRY_VERSION, State, StoreKey};
 use crate::{
     Expiry, IdempotencyKey, Payment, PaymentStatus, Store, WalletError,
     machine::payment_state::{Lifetime, PaymentEvent, QueuedPayment},
@@ -92,6 +92,19 @@ impl<S: Store> State<S> {
         let revocation = self.revocation.insert(StoredRevocation { decision });
         self.staged.write(StoreKey::Revocation, revocation);
         self.raise_version();
+    }
+
+    pub fn get_decision_tag(&self) -> Option<DecisionTag> {
+        self.decision_tag
+    }
+
+    pub fn set_decision_tag(&mut self, tag: Option<DecisionTag>) {
+        match tag {
+            Some(tag) => self.staged.write(StoreKey::DecisionTag, &tag),
+            None if self.decision_tag.is_some() => self.staged.remove(StoreKey::DecisionTag),
+            None => {}
+        }
+        self.decision_tag = tag;
     }
 
     /// Keeps earlier releases from opening the store, and making a payment after its expiry or beside a detached one.

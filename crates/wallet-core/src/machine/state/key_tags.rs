@@ -84,6 +84,11 @@ impl<S: Store> State<S> {
         self.has_any_entry(self.iter_tags(key).map(|tag| StoreKey::TaggedOutput(tag, output)))
     }
 
+    /// Returns whether the store has followed a transfer with `tag` and `output`.
+    pub fn has_tagged_output(&self, tag: KeyTag, output: &Output) -> Result<bool, WalletError> {
+        self.has_any_entry(std::iter::once(StoreKey::TaggedOutput(tag, output)))
+    }
+
     /// Returns whether another device may have `key`. If this store has ended it unpaid, only a later transfer counts.
     pub(super) fn is_tagged_key(&self, key: &IdempotencyKey) -> Result<bool, WalletError> {
         let read_sequence = |key| self.staged.read::<Sequence>(&self.store, key);

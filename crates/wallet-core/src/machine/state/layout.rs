@@ -105,6 +105,8 @@ pub(super) enum StoreKey<'a> {
     BackupDifferences,
     /// The [`Store::get_identity`] of the store that has accepted the unfinished payments, unless that is empty.
     QueueIdentity,
+    /// The [`DecisionTag`](super::DecisionTag) of the revoked slot, while this store proposes its own decision.
+    DecisionTag,
 }
 
 #[derive(Default)]

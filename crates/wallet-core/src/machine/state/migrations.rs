@@ -4,8 +4,8 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use quorumpay_protocol::{
-    Address, Amount, Certificate, CertificateFile, NetworkId, Sequence, SignedTransfer, TransferId,
-    codec,
+    Address, Amount, Certificate, CertificateFile, NetworkId, Randomness, Sequence, SignedTransfer,
+    TransferId, codec,
 };
 
 use super::{
@@ -149,6 +149,18 @@ impl<S: Store> State<S> {
         }
         let unsigned = contents.queue.iter().skip(pending.map_or(0, |each| each.count_outputs()));
         self.set_unconfirmed_keys(unsigned.map(|payment| payment.key.clone()).collect());
+    }
+
+    /// Only releases before 0.3.0 sign transfers of kind 0. It has no effect once a migration has left its record.
+    pub fn record_migrated_payments(&mut self) {
+        let last = self.last_certificate.as_ref().map(|last| &last.transfer);
+        let is_old = self.get_open_transfer().or(last).is_some_and(|transfer| {
+            transfer.get_randomness() == Randomness::None && !self.is_from_other_device(transfer)
+        });
+        if is_old && self.unconfirmed_keys.is_none() {
+            let unsigned = self.queue.iter_payments().skip(self.queue.count_signed());
+            self.set_unconfirmed_keys(unsigned.map(|payment| payment.key.clone()).collect());
+        }
     }
 
     /// Release 0.3.0 took a transfer's last payment for the opening fee if it had that memo, and left it

@@ -38,7 +38,8 @@ use quorumpay_protocol::{
 };
 
 use super::{
-    devices::Device, key_tag::KeyTag, ownership::CLAIM_THRESHOLD, payment_state::PaymentEvent,
+    devices::Device, key_tag::KeyTag, markers::DecisionTag, ownership::CLAIM_THRESHOLD,
+    payment_state::PaymentEvent,
 };
 use crate::{Conflict, Fence, IdempotencyKey, Payment, PaymentStatus, Receipt, Store, WalletError};
 
@@ -161,6 +162,7 @@ pub(crate) struct State<S> {
     committed_backups: BackupDifferences,
     /// The identity to store as [`StoreKey::QueueIdentity`], and whether the store has another.
     new_queue_identity: Option<(Vec<u8>, bool)>,
+    has_queue_identity: bool,
     unreported: Vec<IdempotencyKey>,
     failures: Failures,
     /// The unfinished payments. If `pending` exists, its outputs are the first of them.
@@ -173,6 +175,7 @@ pub(crate) struct State<S> {
     /// Its outputs are the first unfinished payments, even if `pending` is another device's transfer.
     proposal: Option<Transfer>,
     revocation: Option<StoredRevocation>,
+    decision_tag: Option<DecisionTag>,
     /// `None` also if the last slot closed without one.
     last_certificate: Option<Arc<Certificate>>,
     device: Option<Device>,
@@ -227,6 +230,7 @@ impl<S: Store> State<S> {
             backups: BackupDifferences::default(),
             committed_backups: BackupDifferences::default(),
             new_queue_identity: None,
+            has_queue_identity: false,
             failures: Failures::default(),
             queue: PaymentQueue::default(),
             detached: DetachedPayments::default(),
@@ -235,6 +239,7 @@ impl<S: Store> State<S> {
             pending: staged.read(&store, StoreKey::Pending)?,
             proposal: staged.read(&store, StoreKey::Proposal)?,
             revocation: staged.read(&store, StoreKey::Revocation)?,
+            decision_tag: None,
             last_certificate: last.map(|(_, certificate)| certificate),
             device: staged.read(&store, StoreKey::Device)?,
             is_number_automatic: staged.read(&store, StoreKey::IsNumberAutomatic)?.unwrap_or(false),
@@ -260,6 +265,9 @@ impl<S: Store> State<S> {
             .try_fold(0u64, |sum, range| sum.checked_add(range.end.checked_sub(range.start)?));
         if missing_count.is_none_or(|count| count > state.header.next_sequence.0) {
             return Err(WalletError::Corrupt("its ranges of missing sequences are invalid".into()));
+        }
+        if state.is_revoked() {
+            state.decision_tag = state.staged.read(&state.store, StoreKey::DecisionTag)?;
         }
         state.load_queue()?;
         state.load_detached()?;
@@ -455,7 +463,7 @@ impl<S: Store> State<S> {
         self.last_certificate.as_ref()
     }
 
-    fn write_certificate(&mut self, transfer_id: TransferId, certificate: &Certificate) {
+    pub fn write_certificate(&mut self, transfer_id: TransferId, certificate: &Certificate) {
         let key = StoreKey::Certificate(certificate.transfer.get_slot().sequence.0.to_be_bytes());
         self.staged.write(key, &(transfer_id, certificate));
     }
@@ -490,7 +498,7 @@ impl<S: Store> State<S> {
         self.set_proposal(None);
         if self.revocation.take().is_some() {
             self.staged.remove(StoreKey::Revocation);
-            self.backups.is_decision_own = false;
+            self.set_decision_tag(None);
         }
         self.last_certificate = None;
         (self.header.next_sequence, self.header.is_last_undelivered) = (sequence, false);

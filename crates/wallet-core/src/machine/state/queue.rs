@@ -440,7 +440,7 @@ impl<S: Store> State<S> {
         entry
     }
 
-    pub(super) fn remove_record(&mut self, number: u64, key: &IdempotencyKey) {
+    pub fn remove_record(&mut self, number: u64, key: &IdempotencyKey) {
         self.staged.remove(StoreKey::Payment(number.to_be_bytes()));
         self.staged.remove(StoreKey::Number(key));
     }
