@@ -28,6 +28,8 @@ of its turns. A repeat that shortens the expiry time replaces the submission in 
 **Fix.** The Rust client's and Python's connections have `SO_LINGER` 0 from the start, which also covers a killed process. An abort resets every silent gateway too.
 `fetch` has no such option. Node.js publishes each request's socket on a diagnostics channel, so the TypeScript SDK later made those sockets end with a reset (`socket-reset.test.ts`).
 The public `resetAndDestroy` refuses a TLS socket, so it uses the TCP handle, which is no documented interface. An own client on `node:https` would have lost the application's proxy.
-A browser can still be paid late in this way, as can a process that exits with the request open. The wallet then gets the receipt, and never `expired`.
+An `exit` listener resets the sockets that are still open ("request that is open when the process exits ends with a reset").
+A browser can still be paid late in this way, as can a process that a signal kills. The wallet then gets the receipt, and never `expired`.
+A deadline in the request would cover both, but a gateway would compare it with its own clock, and so refuse every expiring payment of a wallet whose clock is behind. That was not built.
 
 **Tests.** `closed_client_resets_its_connection_to_a_gateway`, `abort_resets_the_silent_gateway_that_the_operation_has_left`, and `test_abandoned_request_resets_its_connection` in Python.

@@ -6,7 +6,9 @@ import type { Certificate, Receipt } from "./certificate.js";
 import { buildError, callNative, type CoreError } from "./core.js";
 import { WalletError } from "./errors.js";
 import { shareConnection } from "./feed-connections.js";
+import { fetchDirectly } from "./loopback.js";
 import type { Network } from "./network.js";
+import { nodeProcess } from "./node-process.js";
 import { enableSocketReset } from "./socket-reset.js";
 
 type Entry = [key: string, value: string | undefined];
@@ -21,6 +23,7 @@ export type WalletRequest = { wallet: number } & (
 interface HttpRequest {
   type: "http";
   url: string;
+  isLoopback: boolean;
   headers: [string, string][];
   body?: string;
 }
@@ -145,12 +148,19 @@ export class Engine {
   }
 
   /** The core has the timeouts, and ends a request by cancelling it. */
-  private async exchangeHttp(id: number, { url, headers, body }: HttpRequest): Promise<"done"> {
+  private async exchangeHttp(id: number, request: HttpRequest): Promise<"done"> {
+    const { url, isLoopback, headers, body } = request;
     const controller = new AbortController();
     this.requests.set(id, controller);
     const [{ signal }, method] = [controller, body ? "POST" : "GET"];
     await shareConnection(url, async (mustEnd) => {
-      const response = await fetch(url, { method, headers, body, signal, redirect: "error" });
+      const response = await (isLoopback && nodeProcess ? fetchDirectly : fetch)(url, {
+        method,
+        headers,
+        body,
+        signal,
+        redirect: "error",
+      });
       this.sendResponse(id, { head: { status: response.status, headers: response.headers } });
       const sink = new WritableStream<Uint8Array>({
         write: async (chunk) => {

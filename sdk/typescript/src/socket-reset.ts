@@ -3,6 +3,8 @@
  * kernel would still deliver an expired transfer. Browsers have no such option.
  */
 
+import { nodeProcess } from "./node-process.js";
+
 /** Only a request to a gateway has this header. */
 const VERSION_HEADER = "\r\nquorumpay-protocol:";
 
@@ -20,30 +22,30 @@ interface Socket {
   readonly writableEnded: boolean;
 }
 
-interface Channels {
-  subscribe(name: string, listener: (message: { headers: string; socket: Socket }) => void): void;
-}
-
-const configuredHandles = new WeakSet<Handle>();
+const openHandles = new Set<Handle>();
 let isSubscribed = false;
 
 /** `fetch` hides its sockets except on this channel. An own HTTP client would lack its proxy. */
 export function enableSocketReset(): void {
-  if (isSubscribed) return;
+  if (isSubscribed || !nodeProcess) return;
   isSubscribed = true;
-  const { process } = globalThis as { process?: { getBuiltinModule?(name: string): unknown } };
-  const channels = process?.getBuiltinModule?.("node:diagnostics_channel") as Channels | undefined;
-  channels?.subscribe("undici:client:sendHeaders", ({ headers, socket }) => {
+  const channels = nodeProcess.getBuiltinModule("node:diagnostics_channel");
+  channels.subscribe("undici:client:sendHeaders", (message) => {
+    const { headers, socket } = message as { headers: string; socket: Socket };
     if (headers.includes(VERSION_HEADER)) configureSocket(socket);
   });
+  nodeProcess.once("exit", () => openHandles.forEach((handle) => handle.close()));
 }
 
 /** The public `resetAndDestroy` refuses a TLS socket, so this replaces the TCP handle's `close`. */
-function configureSocket(socket: Socket): void {
+export function configureSocket(socket: Socket): void {
   const handle = socket._handle?._parent ?? socket._handle;
-  if (!handle?.reset || configuredHandles.has(handle)) return;
-  configuredHandles.add(handle);
+  if (!handle?.reset || openHandles.has(handle)) return;
+  openHandles.add(handle);
   const { close, reset } = handle;
-  // A reset fails during a shutdown.
-  handle.close = (callback) => (socket.writableEnded ? close : reset).call(handle, callback);
+  handle.close = (callback) => {
+    openHandles.delete(handle);
+    // A reset fails during a shutdown.
+    (socket.writableEnded ? close : reset).call(handle, callback);
+  };
 }

@@ -1,14 +1,14 @@
 /** An abandoned request ends with a reset, so that the kernel does not deliver it later. */
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { type AddressInfo, createServer, type Socket } from "node:net";
 import { test } from "node:test";
 import { TLSSocket } from "node:tls";
 
 import * as qp from "../src/index.js";
-import { network } from "./fixture.js";
+import { devnet, network } from "./fixture.js";
 
 // Each test file has its own process, and this one reaches only its own servers.
 process.env.NODE_TLS_REJECT_UNAUTHORIZED = "0";
@@ -19,13 +19,14 @@ function generateIdentity(): { key: string; cert: string } {
   return { key: text, cert: text };
 }
 
-for (const scheme of ["http", "https"]) {
-  test(`unanswered ${scheme} request ends with a reset`, async (context) => {
-    const identity = scheme === "https" ? generateIdentity() : undefined;
+// 0.0.0.0 reaches the same server, and does not count as loopback, so its request uses `fetch`.
+for (const origin of ["http://127.0.0.1", "https://127.0.0.1", "https://0.0.0.0"]) {
+  test(`unanswered request to ${origin} ends with a reset`, async (context) => {
+    const identity = origin.startsWith("https") ? generateIdentity() : undefined;
     const server = createServer().listen(0, "127.0.0.1");
     context.after(() => server.close());
     await once(server, "listening");
-    const url = `${scheme}://127.0.0.1:${String((server.address() as AddressInfo).port)}`;
+    const url = `${origin}:${String((server.address() as AddressInfo).port)}`;
     const client = new qp.Client(network, { gatewayUrls: [url], timeoutMs: 3000 });
     const address = network.formatAddress(qp.SigningKey.generate().publicKey);
     const failure = assert.rejects(client.readAccount(address), { code: "unreachable" });
@@ -39,3 +40,24 @@ for (const scheme of ["http", "https"]) {
     await failure;
   });
 }
+
+test("request that is open when the process exits ends with a reset", async (context) => {
+  const server = createServer().listen(0, "127.0.0.1");
+  context.after(() => server.close());
+  await once(server, "listening");
+  const url = `http://127.0.0.1:${String((server.address() as AddressInfo).port)}`;
+  const script = `import { readFileSync } from "node:fs";
+    import * as qp from "${new URL("../src/index.js", import.meta.url).href}";
+    const [path, url, address] = process.argv.slice(1);
+    const network = qp.Network.parse(readFileSync(path, "utf8"));
+    process.stdin.once("data", () => process.exit());
+    await new qp.Client(network, { gatewayUrls: [url], timeoutMs: 60000 }).readAccount(address);`;
+  const values = [devnet.networkPath, url, devnet.createAddress()];
+  const child = spawn(process.execPath, ["--input-type=module", "--eval", script, ...values]);
+  context.after(() => child.kill());
+
+  const [socket] = (await once(server, "connection")) as [Socket];
+  await once(socket, "data");
+  child.stdin.write("exit");
+  await assert.rejects(once(socket, "end"), { code: "ECONNRESET" });
+});
