@@ -149,6 +149,7 @@ class UpgradeScenario(Scenario):
         for wallet in self.wallets:
             if isinstance(wallet, SdkWallet):
                 wallet.command = SDK_COMMANDS[wallet.name]
+                self.record.upgraded_senders |= {wallet.address}
         self.old_calls = list(self.record.wallet_calls)
         await self.wait_for_wallets("new wallets, new servers")
 

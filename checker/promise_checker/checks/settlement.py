@@ -115,10 +115,13 @@ def check_expiries_end_as_decided(evidence: Evidence) -> Iterator[str]:
         expected = Transfer(transfer.slot, ()) if is_cancelled else transfer
         if certificate is None or certificate.transfer != expected:
             yield f"{transfer.slot} has {certificate and certificate.transfer}, expected {expected}"
+    unfenced_senders = set(evidence.record.upgraded_senders)
     for slot, transfer in evidence.final_transfers.items():
         is_requested = slot in cancelled or slot.sender in evidence.record.cancelling_senders
         if not transfer.outputs and not is_requested:
-            yield f"{slot} is cancelled without its owner"
+            if slot.sender not in unfenced_senders:
+                yield f"{slot} is cancelled without its owner"
+            unfenced_senders.discard(slot.sender)
 
 
 def check_freezes_hold(evidence: Evidence) -> Iterator[str]:
