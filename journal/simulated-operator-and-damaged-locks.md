@@ -12,6 +12,4 @@ The simulator was wrong. In a server, the scrub follows each failed read and rai
 | Replace the disks after any failed read of the lock archive | Not tried: it also discards a state whose damaged entry no slot needs, and the reader is private to the validator |
 | Run `Scrubber::follow_failed_reads`, and replace the disks if `Validator::has_damaged_lock` | Chosen. Seed 11594 passes with one replacement |
 
-This runs only with a corrupt archive and after the fault period. The scrub's periodic pass is still not simulated.
-
-**Test.** `operator_replaces_the_disks_after_a_failed_read_of_a_lock`.
+This runs only with a corrupt archive and after the fault period. [A later change](restored-checks.md) simulates the whole scrub, and replaces the test of that seed by a script.

@@ -29,8 +29,12 @@ pub enum Counter {
     WipedDisks,
     RolledBackDisks,
     CorruptedDisks,
-    /// Disks that the operator replaced after a read of a corrupt archive entry.
+    /// Damage that has ended without the operator, and that of it which included a transfer of an open slot.
+    RepairedArchives,
+    RepairedLocks,
+    /// The same for damage that has lasted until the operator replaced the disks.
     ReplacedArchives,
+    ReplacedLocks,
     /// Standbys that ended with a quorum of active validators, and with a mount.
     ConfirmedStandbys,
     CorrectedStandbys,
@@ -57,6 +61,8 @@ pub enum Counter {
     RecoveredExpiries,
     /// Honest votes for a transfer that a relay has reinstated.
     ReinstatedVotes,
+    /// Final transfers that stay unapplied, because their owner has revoked them and no validator has a record.
+    StrandedTransfers,
     CertifiedCheckpoints,
     /// Signatures for a cut that lacks transfers which the signer has applied.
     CheckpointsBehindLedger,
@@ -76,6 +82,8 @@ pub enum Counter {
     CheckedReads,
     QuorumReads,
     CheckedPreflightAnswers,
+    /// Acceptances of `MaxBalance` for an account that a late lock pays.
+    BoundsWithLateCredits,
     /// Proofs of an unlocked slot that reached a wallet, and refusals of one.
     UnlockedPreflights,
     RefusedPreflights,
@@ -110,6 +118,7 @@ pub enum Counter {
     Fences,
     AdoptedProposals,
     WalletRefusals,
+    UnsentPayments,
     ExpiredPayments,
     /// Those of `ExpiredPayments` that were signed.
     ExpiryProofs,
@@ -121,6 +130,8 @@ pub enum Counter {
     AcknowledgedFreezes,
     FreezesWithLocks,
     FreezesAcrossSequences,
+    /// Those for an account with several devices.
+    FreezesOfDevices,
     SeizureBounds,
     IssuerReconfigurations,
 }

@@ -103,8 +103,8 @@ impl Simulation {
         let scripts = draw_scripts(&mut environment, directed_damage).into_iter().enumerate();
         let attacks =
             scripts.map(|(index, script)| Attack::new(&mut environment, index, script)).collect();
-        let issuer =
-            (seed.is_multiple_of(3) && !is_directed).then(|| IssuerNode::new(&mut environment));
+        let issuer = (seed.is_multiple_of(3) && !is_directed)
+            .then(|| IssuerNode::new(&mut environment, wallet_count));
         environment.scheduler.set_timer(Timer::Convergence, fault_period);
         let has_device_loss = seed % 3 == 1 && !is_directed && validators.len() <= 7;
         Self {
@@ -133,8 +133,14 @@ impl Simulation {
             let event = scheduler.pop_event().expect("the convergence timer is always set");
             scheduler.coverage.increment(Counter::Events);
             self.trace_hasher.update(&scheduler.now.as_nanos().to_le_bytes());
+            self.environment.checker.now = scheduler.now;
             self.handle_event(event)?;
         }
+        let Environment { scenario, checker, scheduler, .. } = &mut self.environment;
+        self.wallets.iter().try_for_each(|wallet| wallet.check_dropped_payments(checker))?;
+        let validator = self.hosts[scenario.uncompromised[0]].get_validator();
+        let count = checker.count_stranded_transfers(validator.expect("it is active").get_ledger());
+        scheduler.coverage.add(Counter::StrandedTransfers, count as u64);
         self.issuer
             .iter()
             .try_for_each(|issuer| issuer.check_final_state(&self.environment, &self.hosts))?;
@@ -392,18 +398,20 @@ impl Simulation {
                 Liveness,
                 "validator {index} has the status {status:?}"
             );
+            require!(!host.has_damage(), Liveness, "validator {index} waits for a repair");
             ledgers.extend(host.get_validator().map(|validator| (index, validator.get_ledger())));
         }
         self.issuer
             .iter()
             .try_for_each(|issuer| issuer.check_convergence(&self.environment, &self.hosts))?;
-        let payment = self
-            .wallets
-            .iter()
-            .filter(|wallet| wallet.device.is_none() || !checker.have_devices_disagreed)
-            .find_map(WalletNode::find_unfinished_payment);
-        require!(payment.is_none(), Liveness, "a wallet has not finished {payment:?}");
-        self.wallets.iter().try_for_each(|wallet| wallet.check_dropped_payments(checker))?;
+        for wallet in &self.wallets {
+            if wallet.device.is_none() || !checker.have_devices_disagreed {
+                let payment = wallet.find_unfinished_payment();
+                require!(payment.is_none(), Liveness, "a wallet has not finished {payment:?}");
+                let slot = wallet.find_open_revoked_slot(checker);
+                require!(slot.is_none(), Liveness, "a wallet has not closed {slot:?}");
+            }
+        }
         let slot = self.senders.iter().find_map(Sender::get_unfinished_slot);
         require!(slot.is_none(), Liveness, "a sender has no certificate for {slot:?}");
 

@@ -9,18 +9,6 @@ fn fixed_seeds_pass_and_reach_every_counted_situation() {
     assert!(unreached.is_empty(), "no seed reached {unreached:?}");
 }
 
-/// The seed corrupts the only copy of an abandoned transfer, and only `ListLocks` reads that entry.
-#[test]
-fn operator_replaces_the_disks_after_a_failed_read_of_a_lock() {
-    run_seeds(11_594..11_595).unwrap_or_else(|failure| panic!("{failure}"));
-}
-
-/// The only validator that has applied a certificate loses its disk, and recovers the sender's revocation.
-#[test]
-fn revoked_slot_may_stay_open_after_the_loss_of_its_only_record() {
-    run_seeds(19_714..19_715).unwrap_or_else(|failure| panic!("{failure}"));
-}
-
 #[test]
 fn seed_determines_the_trace() {
     let run_all = || Vec::from_iter((0..10).map(|seed| run_seed(seed).unwrap()));

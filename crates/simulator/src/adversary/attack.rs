@@ -8,11 +8,12 @@ use std::{
 
 use quorumpay_driver::Operation;
 use quorumpay_protocol::{
-    Batch, BatchCertificate, BatchTree, CertificateError, FinalityProof, IncarnationVector,
+    Amount, Batch, BatchCertificate, BatchTree, CertificateError, FinalityProof, IncarnationVector,
     IndexSet, NetworkId, Record, SignedTransfer, Transfer, Vote, VoteBody, VoteList, codec,
     count_leaves,
     expiry::{Cancellation, ExpiryBatch, ExpiryRequest},
     message::{Envelope, Request, Response},
+    preflight::{Predicate, Preflight, PreflightBatch},
     recovery::ReportPage,
     verify_votes,
 };
@@ -64,6 +65,8 @@ pub enum Step {
         validators: Vec<usize>,
     },
     SubmitToGateway(SignedTransfer),
+    /// Asks each validator for upper bounds of each account's funds, around its present balance.
+    ProbeBalances,
     /// Sends a request that any client has sent, sometimes with one bit inverted.
     Replay,
     Inject(Fault),
@@ -284,6 +287,7 @@ impl Attack {
                     Event::Operation { gateway, tag: Tag::Attack, operation },
                 );
             }
+            Step::ProbeBalances => self.probe_balances(environment, hosts),
             Step::Replay => self.replay_request(environment),
             Step::Inject(fault) => {
                 scheduler.schedule_after(Duration::ZERO, Event::Fault(fault.clone()))
@@ -327,6 +331,24 @@ impl Attack {
     fn send_once(&mut self, environment: &mut Environment, validators: &[usize], body: Request) {
         self.next_replay_id += 1;
         self.send_request(environment, validators, &Envelope { id: self.next_replay_id, body });
+    }
+
+    fn probe_balances(&mut self, environment: &mut Environment, hosts: &[Host]) {
+        for (index, host) in hosts.iter().enumerate() {
+            let (Some(validator), addresses) =
+                (host.get_validator(), &environment.scenario.addresses)
+            else {
+                continue;
+            };
+            let states = validator.get_ledger().get_accounts().read_states(addresses);
+            let preflights = addresses.iter().zip(states).map(|(address, state)| {
+                let offset = environment.scheduler.random.draw_item(&[-1, 0, 0, 1, 100]);
+                let bound = Amount(state.balance.0.saturating_add_signed(offset));
+                Preflight::for_account([0; 16], *address, Predicate::MaxBalance(bound))
+            });
+            let request = Request::Preflight(PreflightBatch(preflights.collect()).into());
+            self.send_once(environment, &[index], request);
+        }
     }
 
     fn replay_request(&mut self, environment: &mut Environment) {

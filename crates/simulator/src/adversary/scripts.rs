@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use quorumpay_protocol::{
     Batch, EquivocationProof, SignedTransfer,
-    expiry::{Confirmation, ExpiryRequest, Revocation, Suspension},
+    expiry::{Confirmation, ExpiryRequest, Reinstatement, Revocation, Suspension},
     message::Request,
 };
 use rand::Rng;
@@ -43,7 +43,7 @@ pub fn draw_scripts(environment: &mut Environment, directed_damage: Damage) -> V
             .mul_f64(environment.scheduler.random.random_range(0.1..0.7));
         let mut builder = Builder { environment, account, script: Script::default() };
         builder.push_step(Step::Sleep(start));
-        match builder.get_random().random_range(0..12) {
+        match builder.get_random().random_range(0..15) {
             _ if is_directed => builder.overlap_recoveries(directed_damage),
             0 | 1 => builder.retry_after_faults(),
             2 => builder.hide_conflict(),
@@ -55,7 +55,13 @@ pub fn draw_scripts(environment: &mut Environment, directed_damage: Damage) -> V
             8 if builder.get_random().random() => builder.abandon_suspension(),
             8 => builder.abandon_expiry(),
             9 | 10 => builder.pay_and_cancel(),
+            11 => builder.reinstate_conflict(),
+            12 => builder.strand_transfer(),
+            13 => builder.corrupt_lock(),
             _ => builder.replay_requests(),
+        }
+        if !is_directed && builder.get_random().random_ratio(1, 3) {
+            builder.probe_balances();
         }
         builder.script
     };
@@ -180,6 +186,72 @@ impl Builder<'_> {
         if self.get_random().random() {
             let fault = Fault::Damage(voters[0], draw_damage(self.get_random()));
             self.push_step(Step::Inject(fault));
+        }
+    }
+
+    /// Collects votes for the reinstatement of A, and after faults for a request that excludes it.
+    fn reinstate_conflict(&mut self) {
+        let [first, second] = [1, 2].map(|amount| self.sign_transfer(0, 0, amount));
+        let (slot, honest) = (*first.transfer.get_slot(), self.shuffle_honest());
+        let scenario = &self.environment.scenario;
+        let (network_id, key) = (scenario.network.get_id(), &scenario.account_keys[self.account]);
+        let suspension_signature = Suspension::sign(network_id, slot, key).signature;
+        let build_reinstatement = |transfer| {
+            let request = Reinstatement { transfer, suspension_signature };
+            ScriptBatch::Expiry(ExpiryRequest::Reinstatement(request))
+        };
+        let conflicts = [
+            build_reinstatement(second.clone()),
+            ScriptBatch::Transfers(Arc::new(Batch { transfers: vec![second] })),
+            ScriptBatch::Expiry(ExpiryRequest::Revocation(Revocation::sign(network_id, slot, key))),
+        ];
+        let honest_quorum = scenario.get_honest_quorum();
+        self.script.batches =
+            vec![build_reinstatement(first), self.get_random().draw_item(&conflicts)];
+        let pair = self.get_random().draw_item(&[[A, B], [B, A]]);
+        let voter_count = self.get_random().draw_item(&[1, honest_quorum - 1, honest_quorum]);
+        let (voters, others) = honest.split_at(voter_count);
+        self.request_votes(pair[0], voters);
+        self.switch_voters(pair, voters, others);
+    }
+
+    /// Certifies a transfer, and revokes it at some other validators as release 0.5.0 does. One voter may get the
+    /// certificate, and may lose its disk before or after a relay has fetched that.
+    fn strand_transfer(&mut self) {
+        self.add_expiry();
+        let honest = self.shuffle_honest();
+        let (voters, others) = honest.split_at(self.environment.scenario.get_honest_quorum());
+        self.request_votes(TRANSFER, voters);
+        let revokers = self.get_random().draw_subset(others);
+        self.request_votes(REVOCATION, &revokers);
+        let recipient_count = self.get_random().random_range(0..=1);
+        self.push_step(Step::Certify {
+            batch: TRANSFER,
+            validators: voters[..recipient_count].to_vec(),
+        });
+        if self.get_random().random() {
+            self.sleep_up_to(200);
+            self.push_step(Step::Inject(Fault::Damage(voters[0], Damage::WipeData)));
+        }
+    }
+
+    /// Has one or two validators archive a lock whose slot stays open, and corrupts the lock archive of the first.
+    fn corrupt_lock(&mut self) {
+        let (transfer, honest) = (self.sign_transfer(0, 0, 1), self.shuffle_honest());
+        let decoys = [OVERDRAFT_AMOUNT; 2].map(|amount| self.sign_transfer(0, 0, amount));
+        let (holders, others) = honest.split_at(self.get_random().random_range(1..=2));
+        self.add_batch(vec![transfer]);
+        self.submit_proof(decoys.clone(), others);
+        self.request_votes(A, holders);
+        self.submit_proof(decoys, holders);
+        self.sleep_up_to(500);
+        self.push_step(Step::Inject(Fault::Damage(holders[0], Damage::CorruptLock)));
+    }
+
+    fn probe_balances(&mut self) {
+        for _ in 0..4 {
+            self.sleep_up_to(2500);
+            self.push_step(Step::ProbeBalances);
         }
     }
 

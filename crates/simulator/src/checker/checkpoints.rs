@@ -1,6 +1,6 @@
 //! The signing rules of checkpoints, and the order of the certified ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::BorshDeserialize;
 use foldhash::{HashMap, HashSet};
@@ -32,10 +32,10 @@ pub struct CheckpointChecker {
     checked_files: HashSet<Vec<u8>>,
     /// The cuts of the rows that validators have written.
     cuts: HashMap<StateRoot, Cut>,
-    /// What the next signature of a validator in one incarnation must include.
-    lower_bounds: HashMap<(ValidatorIndex, Incarnation), Cut>,
-    /// The incarnation of each validator's last recovery, unless it has signed a checkpoint since.
-    unsigned_recoveries: HashMap<ValidatorIndex, Incarnation>,
+    /// What the next signature of a validator must include, from each incarnation on. Only a recovery lowers that.
+    lower_bounds: BTreeMap<(ValidatorIndex, Incarnation), Cut>,
+    /// The recoveries since each validator's last signature.
+    unsigned_recoveries: BTreeSet<(ValidatorIndex, Incarnation)>,
     checked_signatures: HashSet<[u8; 64]>,
     /// By transfer count.
     certified_roots: BTreeMap<u64, StateRoot>,
@@ -50,8 +50,8 @@ impl CheckpointChecker {
             certified_transfers: Vec::new(),
             checked_files: HashSet::default(),
             cuts: HashMap::default(),
-            lower_bounds: HashMap::default(),
-            unsigned_recoveries: HashMap::default(),
+            lower_bounds: BTreeMap::new(),
+            unsigned_recoveries: BTreeSet::new(),
             checked_signatures: HashSet::default(),
             certified_roots: BTreeMap::new(),
         }
@@ -66,18 +66,18 @@ impl CheckpointChecker {
     pub fn record_recovery(&mut self, validator: ValidatorIndex, ledger: &Ledger) {
         let incarnation = ledger.get_incarnations().get_incarnation(validator);
         self.lower_bounds.insert((validator, incarnation), self.read_cut(ledger));
-        self.unsigned_recoveries.insert(validator, incarnation);
+        self.unsigned_recoveries.insert((validator, incarnation));
     }
 
     /// Forgets a recovery that has ended only in memory: the watermark still names the earlier log of
     /// `ledger`, which has returned and resumes in that recovery's incarnation.
     pub fn record_returned_log(&mut self, validator: ValidatorIndex, ledger: &Ledger) {
         let logged = ledger.get_incarnations().get_incarnation(validator);
-        if let Some(&incarnation) = self.unsigned_recoveries.get(&validator)
-            && incarnation > logged
-        {
-            self.lower_bounds.remove(&(validator, incarnation));
-        }
+        self.lower_bounds.retain(|key @ (signer, incarnation), _| {
+            *signer != validator
+                || *incarnation <= logged
+                || !self.unsigned_recoveries.contains(key)
+        });
     }
 
     /// Checks a file without a certificate, which consists of its chunks, once it has all in order.
@@ -191,9 +191,10 @@ impl CheckpointChecker {
         );
         let (cut, incarnation) =
             (&self.cuts[&checkpoint.root], signature.body.0.get_incarnation(signer));
-        self.unsigned_recoveries.remove(&signer);
-        let lower_bound =
-            self.lower_bounds.insert((signer, incarnation), cut.clone()).unwrap_or_default();
+        self.unsigned_recoveries.retain(|(validator, _)| *validator != signer);
+        let mut bounds = self.lower_bounds.range((signer, Incarnation(0))..=(signer, incarnation));
+        let lower_bound = bounds.next_back().map(|(_, cut)| cut.clone()).unwrap_or_default();
+        self.lower_bounds.insert((signer, incarnation), cut.clone());
         require!(
             includes_cut(&applied, cut)
                 && includes_cut(cut, &lower_bound)

@@ -8,22 +8,26 @@
 //! | second | the revocation and the reinstatements |
 //! | third | the cancellation, the confirmations and the reinstated transfers |
 
+use std::collections::BTreeSet;
+
 use quorumpay_ledger::{Ledger, SlotLocation};
 use quorumpay_protocol::{
     Slot, TransferId, ValidatorIndex, Vote,
     expiry::{Cancellation, ExpiryBatch, ExpiryRequest, Reinstatement, Revocation},
 };
 
-use super::{Checked, Checker, SlotState, require};
+use super::{Checked, Checker, SlotState, require, settlement::is_locked};
 use crate::Counter;
 
 /// The kinds of the valid requests for one slot that have reached any validator.
 #[derive(Default)]
 pub struct SentExpiries {
-    has_suspension: bool,
-    has_revocation: bool,
-    has_cancellation: bool,
-    has_confirmation: bool,
+    pub has_suspension: bool,
+    pub has_revocation: bool,
+    pub has_cancellation: bool,
+    pub has_confirmation: bool,
+    /// The honest validators that have accepted the suspension, or recovered it, without a lock.
+    pub suspenders: BTreeSet<ValidatorIndex>,
     /// The leaves of the cancellation and the confirmations that wallets have signed.
     decision_ids: Vec<TransferId>,
 }
@@ -45,43 +49,9 @@ impl SlotState {
         );
         Ok(())
     }
-
-    /// Returns whether the slot is still open in `ledger` although relays can close it. It has at most one
-    /// signed transfer.
-    pub(super) fn is_unsettled(
-        &self,
-        slot: &Slot,
-        ledger: &Ledger,
-        is_record_obtainable: bool,
-    ) -> bool {
-        let SentExpiries { has_revocation, has_cancellation, has_confirmation, .. } = self.expiries;
-        let stored = ledger.get_locks().get_expiry(slot).unwrap_or_default();
-        match &ledger.get_locks().locate_slots(&[*slot])[0] {
-            SlotLocation::Applied => false,
-            _ if has_cancellation && has_confirmation => false,
-            _ if stored.cancellation.is_some() || stored.confirmation.is_some() => true,
-            // Only the owner can end a revoked slot, unless it has handed over a certificate that is not lost.
-            _ if has_revocation => self.record.is_some() && is_record_obtainable,
-            // Relays need to reinstate only a final transfer.
-            _ if self.expiries.has_suspension => self.certified.is_some(),
-            SlotLocation::Open { lock: Some(_), .. } => true,
-            _ => self.certified.is_some(),
-        }
-    }
 }
 
 impl Checker {
-    /// Returns whether relays can fetch a record of `slot` from a validator that has lost no disk since it
-    /// applied one, or collect the votes again from a quorum of `honest_ledgers` without a revocation.
-    pub(super) fn is_record_obtainable(&self, slot: &Slot, honest_ledgers: &[&Ledger]) -> bool {
-        let is_stored = (self.slots[slot].applier_loss_counts.iter())
-            .any(|(validator, loss_count)| self.validators[*validator].loss_count == *loss_count);
-        let voters = honest_ledgers.iter().filter(|ledger| {
-            ledger.get_locks().get_expiry(slot).is_none_or(|stored| stored.revocation.is_none())
-        });
-        is_stored || voters.count() >= self.network.get_committee().get_quorum()
-    }
-
     /// Registers a request that has reached a validator.
     pub fn record_expiries(&mut self, batch: &ExpiryBatch) {
         let invalid = ExpiryRequest::find_invalid(&self.network, batch.get_requests());
@@ -102,6 +72,19 @@ impl Checker {
         }
     }
 
+    /// Checks that a wallet signs a revocation only after a quorum has shown that no transfer is final.
+    pub fn check_wallet_request(&self, request: &ExpiryRequest) -> Checked {
+        let slot = request.get_slot();
+        let id = Revocation::compute_id(self.network.get_id(), slot);
+        require!(
+            request.compute_id(self.network.get_id()) != id
+                || self.slots.get(slot).is_some_and(|state| state.votes.has_quorum(id)),
+            QuorumOfVotes,
+            "a wallet has revoked {slot:?}, whose suspension lacks a quorum of votes"
+        );
+        Ok(())
+    }
+
     /// Registers a request that a wallet has signed, and returns how many decisions its slot now has.
     pub fn record_expiry_request(&mut self, request: &ExpiryRequest) -> usize {
         let id = request.compute_id(self.network.get_id());
@@ -114,26 +97,25 @@ impl Checker {
 
     /// Checks a vote on `batch` as it leaves an honest validator.
     pub(super) fn check_expiry_vote(&mut self, batch: &ExpiryBatch, vote: &Vote) -> Checked {
-        let (signer, network_id) = (vote.signer, self.network.get_id());
-        let validator = &mut self.validators[usize::from(signer)];
+        let (signer, network_id) = (vote.signer, &self.network.get_id().clone());
         let requests = batch.get_requests().iter().enumerate();
         for (_, request) in requests.filter(|(index, _)| !vote.body.refused.contains(*index)) {
             let (slot, id) = (*request.get_slot(), request.compute_id(network_id));
             let revocation_id = Revocation::compute_id(network_id, &slot);
-            let state = self.slots.entry(slot).or_default();
             require!(
                 request.verify(&self.network),
                 OwnerSignature,
                 "validator {signer} accepted the forged {request:?}"
             );
             if let Some(signed) = request.get_transfer() {
-                require!(
-                    validator.history.was_spendable(&signed.transfer),
-                    LedgerRules,
-                    "validator {signer} accepted {id}, whose transfer was never next and funded on its disk"
-                );
-                validator.accepted.push((signed.transfer.clone(), vote.body.view.clone()));
+                self.check_lock_vote(
+                    &signed.transfer,
+                    signed.transfer.compute_id(network_id),
+                    vote,
+                )?;
             }
+            let validator = &mut self.validators[usize::from(signer)];
+            let state = self.slots.entry(slot).or_default();
             let is_justified = match request {
                 ExpiryRequest::ProvenRevocation(_) => state.votes.has_quorum(revocation_id),
                 ExpiryRequest::Cancellation(_) => state.revocation_votes.has_quorum(revocation_id),
@@ -159,8 +141,10 @@ impl Checker {
                 ExpiryRequest::ReinstatedTransfer(_) => {
                     self.coverage.increment(Counter::ReinstatedVotes)
                 }
-                _ => validator.accepted_expiries.push((slot, StoredKind::from_request(request))),
+                ExpiryRequest::Suspension(_) => _ = state.expiries.suspenders.insert(signer),
+                _ => {}
             }
+            validator.accepted_expiries.push((slot, StoredKind::from_request(request)));
             for (votes, id) in rounds {
                 votes.add_vote(id, vote, validator.loss_count, &mut self.coverage)?;
                 votes.check_quorums(id, &self.is_compromised, self.honest_quorum)?;
@@ -189,7 +173,7 @@ impl Checker {
         ledger: &Ledger,
     ) -> Checked {
         let incarnation = ledger.get_incarnations().get_incarnation(validator);
-        for (slot, state) in &self.slots {
+        for (slot, state) in &mut self.slots {
             let [first, second, third] =
                 [&state.votes, &state.revocation_votes, &state.decision_votes].map(|votes| {
                     let (compromised, quorum) = (&self.is_compromised, self.honest_quorum);
@@ -206,13 +190,13 @@ impl Checker {
                         StoredKind::Reinstatement
                     }
                 }),
-                third.and_then(|id| match id == Cancellation::compute_id(network_id, slot) {
-                    true => Some(StoredKind::Cancellation),
+                third.map(|id| match id == Cancellation::compute_id(network_id, slot) {
+                    true => StoredKind::Cancellation,
                     // A certified reinstatement already excludes the cancellation.
                     false if state.revocation_votes.has_quorum(Reinstatement::compute_id(&id)) => {
-                        None
+                        StoredKind::Lock
                     }
-                    false => Some(StoredKind::Confirmation),
+                    false => StoredKind::Confirmation,
                 }),
             ];
             for kind in kinds.into_iter().flatten() {
@@ -224,6 +208,7 @@ impl Checker {
             }
             if let Some(stored) = ledger.get_locks().get_expiry(slot) {
                 self.coverage.increment(Counter::RecoveredExpiries);
+                state.expiries.suspenders.extend((!is_locked(ledger, slot)).then_some(validator));
                 let inherited_slots = &mut self.validators[usize::from(validator)].inherited_slots;
                 inherited_slots.extend(stored.cancellation.map(|_| *slot));
             }
@@ -239,6 +224,8 @@ pub enum StoredKind {
     Suspension,
     Revocation,
     Reinstatement,
+    /// Or an abstention.
+    Lock,
     Cancellation,
     Confirmation,
 }
@@ -248,9 +235,8 @@ impl StoredKind {
         match request {
             ExpiryRequest::Suspension(_) => Self::Suspension,
             ExpiryRequest::Revocation(_) | ExpiryRequest::ProvenRevocation(_) => Self::Revocation,
-            ExpiryRequest::Reinstatement(_) | ExpiryRequest::ReinstatedTransfer(_) => {
-                Self::Reinstatement
-            }
+            ExpiryRequest::Reinstatement(_) => Self::Reinstatement,
+            ExpiryRequest::ReinstatedTransfer(_) => Self::Lock,
             ExpiryRequest::Cancellation(_) => Self::Cancellation,
             ExpiryRequest::Confirmation(_) => Self::Confirmation,
         }
@@ -260,11 +246,17 @@ impl StoredKind {
     fn is_stored(self, ledger: &Ledger, slot: &Slot) -> bool {
         let locks = ledger.get_locks();
         let stored = locks.get_expiry(slot).unwrap_or_default();
-        matches!(locks.locate_slots(&[*slot])[0], SlotLocation::Applied)
+        let location = &locks.locate_slots(&[*slot])[0];
+        matches!(location, SlotLocation::Applied)
             || match self {
                 Self::Suspension => stored.revocation.is_some(),
                 Self::Revocation => stored.is_revoked(),
                 Self::Reinstatement => stored.is_reinstated,
+                Self::Lock => matches!(
+                    location,
+                    SlotLocation::Open { lock: Some(_), .. }
+                        | SlotLocation::Open { proof: Some(_), .. }
+                ),
                 Self::Cancellation => stored.cancellation.is_some(),
                 Self::Confirmation => stored.confirmation.is_some(),
             }

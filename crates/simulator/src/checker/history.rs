@@ -184,7 +184,12 @@ impl History {
         self.account_indexes.get(address).map(|index| self.maxima[*index]).unwrap_or_default()
     }
 
-    fn get_account(&self, state: StateId, address: &Address) -> AccountState {
+    /// Iterates from the durable state back to its ancestor `start`.
+    pub fn iter_durable_states(&self, start: StateId) -> impl Iterator<Item = StateId> + '_ {
+        self.iter_ancestors(self.durable).take_while(move |id| *id >= start)
+    }
+
+    pub fn get_account(&self, state: StateId, address: &Address) -> AccountState {
         let index = self.account_indexes.get(address);
         index.map(|index| self.states[state.0].accounts[*index]).unwrap_or_default()
     }

@@ -5,12 +5,14 @@ mod checkpoints;
 mod expiry;
 mod history;
 mod reads;
+mod settlement;
 mod votes;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
     sync::Arc,
+    time::Duration,
 };
 
 use foldhash::HashMap;
@@ -22,6 +24,7 @@ use quorumpay_protocol::{
     expiry::Revocation, message::Request, recovery::ReportPage,
 };
 
+pub use self::reads::RequestPoint;
 use self::{
     checkpoints::CheckpointChecker,
     expiry::{SentExpiries, StoredKind},
@@ -103,19 +106,27 @@ struct SlotState {
     revocation_votes: SlotVotes,
     /// Those on its cancellation, its confirmations and its reinstated transfers.
     decision_votes: SlotVotes,
+    /// Those of any round that lock a transfer.
+    lock_votes: SlotVotes,
     expiries: SentExpiries,
     certified: Option<TransferId>,
     /// The first record of the slot that a validator applied.
     record: Option<Arc<Record>>,
-    /// The honest validators that have applied the slot, each with its `loss_count` when it last did.
-    applier_loss_counts: BTreeMap<usize, u32>,
+}
+
+/// A vote of any round that locks a transfer.
+struct AcceptedTransfer {
+    transfer: Transfer,
+    id: TransferId,
+    view: IncarnationVector,
+    time: Duration,
 }
 
 struct ValidatorState {
     history: History,
     loss_count: u32,
-    /// Each transfer that it has accepted since its last disk loss, with the view of the vote.
-    accepted: Vec<(Transfer, IncarnationVector)>,
+    /// Each transfer that it has accepted since its last disk loss.
+    accepted: Vec<AcceptedTransfer>,
     /// Each expiry request that it has accepted since then.
     accepted_expiries: Vec<(Slot, StoredKind)>,
     /// The announcements that its reports have confirmed since its last disk loss.
@@ -138,7 +149,7 @@ pub struct CommitPoint {
 /// The fields of [`ValidatorState`] that a disk loss resets.
 pub struct DiskState {
     loss_count: u32,
-    accepted: Vec<(Transfer, IncarnationVector)>,
+    accepted: Vec<AcceptedTransfer>,
     accepted_expiries: Vec<(Slot, StoredKind)>,
     reported_view: IncarnationVector,
     reported_sequences: HashMap<Address, Sequence>,
@@ -154,6 +165,10 @@ pub struct Checker {
     validators: Vec<ValidatorState>,
     /// The certified output of each idempotency key, which a wallet's payment has as its memo.
     payments: HashMap<Memo, (TransferId, usize)>,
+    /// The signed transfers with each such memo.
+    signed_payments: HashMap<Memo, BTreeSet<(Slot, TransferId)>>,
+    /// The true time of the current event.
+    pub now: Duration,
     /// Whether more than f faulty acceptors have made two devices sign different transfers.
     pub have_devices_disagreed: bool,
     /// Its last slot need not settle.
@@ -184,6 +199,8 @@ impl Checker {
             slots: BTreeMap::new(),
             validators: validators.map(create_state).collect(),
             payments: HashMap::default(),
+            signed_payments: HashMap::default(),
+            now: Duration::ZERO,
             checkpoints: CheckpointChecker::new(scenario),
             coverage: Coverage::default(),
         }
@@ -195,6 +212,10 @@ impl Checker {
         let state = self.slots.entry(*signed.transfer.get_slot()).or_default();
         if !state.signed.contains(&entry) {
             state.signed.push(entry);
+            for output in signed.transfer.get_outputs() {
+                let transfers = self.signed_payments.entry(output.memo.clone()).or_default();
+                transfers.insert((*signed.transfer.get_slot(), entry.0));
+            }
         }
         if signed.transfer.count_outputs() > 1 {
             state.multi_output_ids.insert(entry.0);
@@ -268,9 +289,7 @@ impl Checker {
         let state = &mut self.validators[validator];
         state.loss_count = returned.loss_count;
         for slot in self.slots.values_mut() {
-            let initial_count = slot.initial_loss_counts.get_mut(validator);
-            let applier_count = slot.applier_loss_counts.get_mut(&validator);
-            for count in initial_count.into_iter().chain(applier_count) {
+            if let Some(count) = slot.initial_loss_counts.get_mut(validator) {
                 *count = returned.loss_count.min(*count);
             }
         }
@@ -285,8 +304,7 @@ impl Checker {
     /// Checks a vote as it leaves an honest validator, whether or not it ever arrives.
     pub fn check_vote(&mut self, request: &Request, vote: &Vote) -> Checked {
         let signer = usize::from(vote.signer);
-        let validator = &mut self.validators[signer];
-        let view = &vote.body.view;
+        let (validator, view) = (&self.validators[signer], &vote.body.view);
         require!(
             validator
                 .reported_view
@@ -319,17 +337,29 @@ impl Checker {
                 OwnerSignature,
                 "validator {signer} accepted the forged transfer {id}"
             );
-            require!(
-                validator.history.was_spendable(&signed.transfer),
-                LedgerRules,
-                "validator {signer} accepted {id}, which was never next and funded on its disk"
-            );
-            validator.accepted.push((signed.transfer.clone(), vote.body.view.clone()));
-            state.votes.add_vote(id, vote, validator.loss_count, &mut self.coverage)?;
+            let loss_count = self.validators[signer].loss_count;
+            state.votes.add_vote(id, vote, loss_count, &mut self.coverage)?;
             state.votes.check_quorums(id, &self.is_compromised, self.honest_quorum)?;
             state.check_rounds(Revocation::compute_id(self.network.get_id(), &slot))?;
+            self.check_lock_vote(&signed.transfer, id, vote)?;
         }
         Ok(())
+    }
+
+    /// Checks a vote of any round that locks `transfer`.
+    fn check_lock_vote(&mut self, transfer: &Transfer, id: TransferId, vote: &Vote) -> Checked {
+        let validator = &mut self.validators[usize::from(vote.signer)];
+        require!(
+            validator.history.was_spendable(transfer),
+            LedgerRules,
+            "validator {} accepted {id}, which was never next and funded on its disk",
+            vote.signer
+        );
+        let (view, time) = (vote.body.view.clone(), self.now);
+        validator.accepted.push(AcceptedTransfer { transfer: transfer.clone(), id, view, time });
+        let votes = &mut self.slots.entry(*transfer.get_slot()).or_default().lock_votes;
+        votes.add_vote(id, vote, validator.loss_count, &mut self.coverage)?;
+        votes.check_quorums(id, &self.is_compromised, self.honest_quorum)
     }
 
     /// Checks a transfer for which the real code has accepted a certificate.
@@ -395,6 +425,15 @@ impl Checker {
         self.payments.get(memo).copied()
     }
 
+    /// Returns a transfer with the payment `memo` that has a quorum of votes, whether or not anyone holds them.
+    pub fn find_payable_transfer(&self, memo: &Memo) -> Option<TransferId> {
+        let payable = self.signed_payments.get(memo)?.iter().find(|(slot, id)| {
+            let state = &self.slots[slot];
+            state.votes.has_quorum(*id) || state.decision_votes.has_quorum(*id)
+        });
+        payable.map(|(_, id)| *id)
+    }
+
     /// Applies the validator's uncommitted records from index `start` to its reference state, and
     /// compares that with `ledger`.
     pub fn check_records(&mut self, validator: usize, ledger: &Ledger, start: usize) -> Checked {
@@ -408,7 +447,6 @@ impl Checker {
             for transfer in &record.transfers {
                 let state = self.slots.entry(*transfer.get_slot()).or_default();
                 state.record.get_or_insert(record.clone());
-                state.applier_loss_counts.insert(validator, self.validators[validator].loss_count);
             }
         }
         self.validators[validator].history.compare_ledger(validator, ledger)
@@ -469,7 +507,7 @@ impl Checker {
 
     fn check_locks(&self, validator: usize, ledger: &Ledger) -> Checked {
         let accepted = &self.validators[validator].accepted;
-        let slots: Vec<Slot> = accepted.iter().map(|(transfer, _)| *transfer.get_slot()).collect();
+        let slots: Vec<Slot> = accepted.iter().map(|each| *each.transfer.get_slot()).collect();
         for (slot, location) in slots.iter().zip(ledger.get_locks().locate_slots(&slots)) {
             require!(
                 match location {
@@ -490,14 +528,12 @@ impl Checker {
     pub fn check_recovery(&mut self, validator: ValidatorIndex, ledger: &Ledger) -> Checked {
         let incarnation = ledger.get_incarnations().get_incarnation(validator);
         for (slot, state) in &self.slots {
-            let unfenced = state.votes.find_unfenced_transfer(
+            let unfenced = state.lock_votes.find_unfenced_transfer(
                 validator,
                 incarnation,
                 &self.is_compromised,
                 self.honest_quorum,
             );
-            let unfenced =
-                unfenced.filter(|id| *id != Revocation::compute_id(self.network.get_id(), slot));
             let is_known = match &ledger.get_locks().locate_slots(&[*slot])[0] {
                 SlotLocation::Applied => true,
                 SlotLocation::SequenceGap | SlotLocation::Open { lock: None, proof: None } => false,
@@ -552,7 +588,7 @@ impl Checker {
         require!(unfunded.is_none(), CompleteReports, "validator {reporter} reported {unfunded:?}");
         let announced = announcements.iter().find(|a| a.signer == subject).map(|a| a.body);
         let range = *start..next.unwrap_or(u32::MAX);
-        for (transfer, view) in accepted {
+        for AcceptedTransfer { transfer, view, .. } in accepted {
             let sender = ledger.get_accounts().find_account(&transfer.get_slot().sender);
             require!(
                 Some(view.get_incarnation(subject)) >= announced
@@ -564,19 +600,6 @@ impl Checker {
             );
         }
         Ok(())
-    }
-
-    /// Returns a slot without an equivocation that is certified but not applied in `ledger`, or that
-    /// is still locked there.
-    pub fn find_unsettled_slot(&self, ledger: &Ledger, honest_ledgers: &[&Ledger]) -> Option<Slot> {
-        let mut slots = self.slots.iter().filter(|(slot, state)| {
-            state.signed.len() == 1
-                && (Some(slot.sender) != self.seized_address || state.record.is_some())
-        });
-        let unsettled = slots.find(|(slot, state)| {
-            state.is_unsettled(slot, ledger, self.is_record_obtainable(slot, honest_ledgers))
-        });
-        unsettled.map(|(slot, _)| *slot)
     }
 }
 
@@ -608,20 +631,6 @@ mod tests {
 
     use super::*;
     use crate::environment::Random;
-
-    #[test]
-    fn record_is_obtainable_until_every_applier_has_lost_its_disk() {
-        let scenario = Scenario::draw(&mut Random::seed_from_u64(0));
-        let slot = Slot { sender: scenario.addresses[0], sequence: Sequence(0) };
-        let mut checker = Checker::new(&scenario);
-        checker.slots.entry(slot).or_default().applier_loss_counts.extend([(0, 0), (1, 0)]);
-        checker.record_disk_loss(0);
-        assert!(checker.is_record_obtainable(&slot, &[]));
-        let lost = checker.record_disk_loss(1);
-        assert!(!checker.is_record_obtainable(&slot, &[]));
-        checker.cancel_disk_loss(1, lost);
-        assert!(checker.is_record_obtainable(&slot, &[]));
-    }
 
     #[test]
     fn disk_loss_counts_only_for_a_slot_with_an_earlier_proposal() {

@@ -1,14 +1,62 @@
 //! Checks of what validators and gateways tell clients about accounts.
 
+use std::{collections::BTreeMap, time::Duration};
+
 use quorumpay_protocol::{
-    AccountState, Address, IndexSet, Sequence, Slot,
-    preflight::{Predicate, PreflightBatch},
+    AccountState, Address, Amount, IndexSet, Sequence, Slot,
+    preflight::{MIN_LATE_LOCK_AGE, Predicate, PreflightBatch},
 };
 
-use super::{Checked, Checker, require};
+use super::{Checked, Checker, history::StateId, require};
 use crate::Counter;
 
+/// The time and the validator's durable state at the arrival of a request.
+#[derive(Clone, Copy)]
+pub struct RequestPoint {
+    time: Duration,
+    state: StateId,
+}
+
 impl Checker {
+    pub fn get_request_point(&self, validator: usize) -> RequestPoint {
+        RequestPoint {
+            time: self.now,
+            state: self.validators[validator].history.get_durable_state(),
+        }
+    }
+
+    /// Returns the least sum of the balance and the late credits of `address` that `validator` has had since `arrival`,
+    /// and whether any credit is late. A lock counts if it was late at the arrival.
+    fn compute_min_funds(
+        &self,
+        validator: usize,
+        address: &Address,
+        arrival: RequestPoint,
+    ) -> (Amount, bool) {
+        let state = &self.validators[validator];
+        let mut credits = BTreeMap::new();
+        for accepted in &state.accepted {
+            let slot = accepted.transfer.get_slot();
+            let outputs = accepted.transfer.get_outputs().iter();
+            let credit: u64 =
+                outputs.filter(|each| each.recipient == *address).map(|each| each.amount.0).sum();
+            if credit > 0
+                && accepted.time + MIN_LATE_LOCK_AGE <= arrival.time
+                && !self.has_owner_signed_twice(slot)
+            {
+                credits.insert(*slot, credit);
+            }
+        }
+        let sums = state.history.iter_durable_states(arrival.state).map(|id| {
+            let late = credits.iter().filter(|(slot, _)| {
+                state.history.get_account(id, &slot.sender).next_sequence == slot.sequence
+            });
+            let late_total: u64 = late.map(|(_, credit)| credit).sum();
+            (Amount(state.history.get_account(id, address).balance.0 + late_total), late_total > 0)
+        });
+        sums.min().expect("the durable state follows that at the arrival")
+    }
+
     /// Checks a read as it leaves an honest validator.
     pub fn check_read(
         &mut self,
@@ -51,17 +99,33 @@ impl Checker {
         Ok(())
     }
 
-    /// Checks that an honest validator has stored what it accepts in a preflight.
+    /// Checks that an honest validator has stored what it accepts in a preflight, and understates no funds.
     pub fn check_preflight_answer(
         &mut self,
         validator: usize,
         batch: &PreflightBatch,
         refused: &IndexSet,
+        arrival: RequestPoint,
     ) -> Checked {
         let history = &self.validators[validator].history;
         for (first_index, preflight) in batch.iter_indexed() {
             for (offset, address) in preflight.iter_addresses().enumerate() {
-                if refused.contains(first_index + offset) {
+                let is_refused = refused.contains(first_index + offset);
+                if let Some(Predicate::MaxBalance(bound)) =
+                    preflight.get_predicate().filter(|_| offset == 0)
+                {
+                    let (funds, has_late_credit) =
+                        self.compute_min_funds(validator, address, arrival);
+                    require!(
+                        is_refused || funds <= bound,
+                        DurableReads,
+                        "validator {validator} accepted the bound {bound} for {address:?}, which has {funds} with its late credits"
+                    );
+                    let is_checked = has_late_credit && !is_refused;
+                    self.coverage.add(Counter::BoundsWithLateCredits, is_checked.into());
+                    continue;
+                }
+                if is_refused {
                     continue;
                 }
                 let (predicate, maxima) = (
@@ -76,9 +140,7 @@ impl Checker {
                     Some(Predicate::Unlocked { sequence, balance, .. }) => {
                         maxima.next_sequence >= sequence && maxima.balance >= balance
                     }
-                    Some(Predicate::Granted(_)) => false,
-                    // An upper bound claims no stored state.
-                    Some(Predicate::MaxBalance(_)) => true,
+                    Some(Predicate::Granted(_) | Predicate::MaxBalance(_)) => false,
                     Some(Predicate::State(state)) => {
                         history.has_durable_state(&[*address], &[state])
                     }

@@ -31,7 +31,7 @@ pub enum DiskFault {
     Mount,
 }
 
-/// A loss of synced data on a stopped machine.
+/// A loss of synced data.
 #[derive(Clone, Copy, Debug)]
 pub enum Damage {
     /// Empties the data disk and the archive disk.
@@ -44,6 +44,8 @@ pub enum Damage {
     /// includes the watermark is one of the f faults, so none does.
     RollBack,
     CorruptByte,
+    /// Corrupts several bytes of the transfers in the lock archive. An active validator keeps running.
+    CorruptLock,
 }
 
 /// The disks that a wrong path hides.
@@ -71,6 +73,8 @@ pub struct SimulatedDisks {
     images: Vec<[DiskImage; 2]>,
     /// Whether the archive may hold a corrupt entry, which only a read of that entry detects.
     pub has_corrupt_archive: bool,
+    /// Whether they have ever been damaged, substituted or filled. A lock that a full disk keeps in memory is unreadable too.
+    pub may_have_damage: bool,
     /// Whether they hold another seat's log, whose states the checker does not know for this one.
     pub has_foreign_log: bool,
 }
@@ -89,6 +93,7 @@ impl SimulatedDisks {
             empty,
             images: Vec::new(),
             has_corrupt_archive: false,
+            may_have_damage: false,
             has_foreign_log: false,
         };
         let owner = KeyId { seat, version: KeyVersion::GENESIS };
@@ -108,6 +113,7 @@ impl SimulatedDisks {
     /// Substitutes empty disks or old copies for the data disk, the archive disk or both.
     pub fn substitute_disks(&mut self, random: &mut Random) -> MisplacedDisks {
         let (data, archive) = (self.data.clone(), self.archive.clone());
+        self.may_have_damage = true;
         let images = self.images.choose(random).filter(|_| random.random());
         for index in random.draw_subset(&[0, 1]) {
             let substitute = self.machine.create_disk();
@@ -182,6 +188,7 @@ impl SimulatedDisks {
             }
             DiskFault::Fill(free_bytes) => {
                 let disk = scheduler.random.draw_item(&disks[..2]);
+                self.may_have_damage = true;
                 disk.set_capacity(Some(disk.get_used_bytes() + free_bytes));
             }
             DiskFault::FreeSpace => disks.iter().for_each(|disk| disk.set_capacity(None)),
@@ -199,6 +206,7 @@ impl SimulatedDisks {
 
     pub fn inject_disk_fault(&mut self, scheduler: &mut Scheduler, damage: Damage) {
         let (disks, random) = (self.clone_disks(), &mut scheduler.random);
+        self.may_have_damage = true;
         // After a partial loss, a recovery would continue the foreign log.
         let damage = if mem::take(&mut self.has_foreign_log) { Damage::WipeAll } else { damage };
         let counter = match damage {
@@ -222,8 +230,14 @@ impl SimulatedDisks {
             }
             Damage::CorruptByte => {
                 let index = random.random_range(0..disks.len());
-                corrupt_used_byte(&disks[index], random);
+                corrupt_used_byte(&disks[index], "", random);
                 self.has_corrupt_archive |= index == 1;
+                Counter::CorruptedDisks
+            }
+            Damage::CorruptLock => {
+                (0..3)
+                    .for_each(|_| corrupt_used_byte(&self.archive, "archive.locks.data.", random));
+                self.has_corrupt_archive = true;
                 Counter::CorruptedDisks
             }
         };
@@ -231,10 +245,10 @@ impl SimulatedDisks {
     }
 }
 
-/// Inverts a non-zero byte, because most of a log segment and of the watermark is unused padding.
-fn corrupt_used_byte(disk: &MemoryDisk, random: &mut Random) {
+/// Inverts a non-zero byte of a file whose name contains `pattern`. Most of a log segment and of the watermark is padding.
+fn corrupt_used_byte(disk: &MemoryDisk, pattern: &str, random: &mut Random) {
     let mut files = Vec::from_iter(disk.save_image());
-    files.retain(|(_, bytes)| bytes.iter().any(|byte| *byte != 0));
+    files.retain(|(name, bytes)| name.contains(pattern) && bytes.iter().any(|byte| *byte != 0));
     if let Some((name, bytes)) = files.choose(random) {
         let offsets: Vec<u64> =
             (0..).zip(bytes).filter(|(_, byte)| **byte != 0).map(|(offset, _)| offset).collect();

@@ -62,6 +62,8 @@ pub struct IssuerNode {
     /// For each target, its orders by ascending version.
     orders: [Vec<Order>; TARGETS.len()],
     query: ReadRequest,
+    /// The account that two devices share, if it is that of a wallet.
+    device_account: usize,
     /// Those of uncompromised validators, by signer.
     acknowledgments: BTreeMap<usize, Vec<Signed<OrderAcknowledgment>>>,
     /// Each with the index of its target.
@@ -76,7 +78,10 @@ pub struct IssuerNode {
 }
 
 impl IssuerNode {
-    pub fn new(Environment { scheduler, scenario, links, checker }: &mut Environment) -> Self {
+    pub fn new(
+        Environment { scheduler, scenario, links, checker }: &mut Environment,
+        device_account: usize,
+    ) -> Self {
         links.add_client(scheduler, CLIENT, Role::Delegate);
         scheduler.set_timer(Timer::Client(CLIENT), Duration::ZERO);
         checker.seized_address = Some(scenario.addresses[OWNER]);
@@ -97,6 +102,7 @@ impl IssuerNode {
                 nonce: [0; 16],
                 addresses: TARGETS.map(|each| scenario.addresses[each]).into(),
             },
+            device_account,
             acknowledgments: BTreeMap::new(),
             promises: Vec::new(),
             transfers: Vec::new(),
@@ -201,11 +207,8 @@ impl IssuerNode {
         let state =
             validator.expect("it has converged").get_ledger().get_accounts().read_states(&[sender])
                 [0];
-        let pending =
-            environment.checker.iter_payable(sender, state.next_sequence).map(|(_, id)| {
-                let own = self.transfers.iter().find(|(other, _)| *other == id);
-                own.map_or(0, |(_, signed)| signed.transfer.get_total().0)
-            });
+        let payable = environment.checker.iter_payable(sender, state.next_sequence);
+        let pending = payable.map(|(_, id)| self.find_total(id).0);
         let (balance, stranded) =
             (Amount(state.balance.0 - pending.sum::<u64>()), self.find_stranded());
         require!(
@@ -226,6 +229,12 @@ impl IssuerNode {
         let signers = self.acknowledgments.values().filter(|held| held.iter().any(is_final));
         self.has_final_orders
             && signers.count() > self.test.network.get_committee().get_max_faulty()
+    }
+
+    /// Returns the total of the seized owner's transfer `id`, or 0 for a cancellation.
+    fn find_total(&self, id: TransferId) -> Amount {
+        let own = self.transfers.iter().find(|(other, _)| *other == id);
+        own.map_or(Amount(0), |(_, signed)| signed.transfer.get_total())
     }
 
     fn find_stranded(&self) -> Option<Amount> {
@@ -342,9 +351,7 @@ impl IssuerNode {
             Request::Propose(proposal.sign(network_id, key).into()),
             Request::ExpiryVote(Arc::new(revocation.into())),
         ];
-        let seizures = self.promises.iter().filter(|(_, quorum)| {
-            quorum.get_order().is_some_and(|order| order.state == OrderState::Seized)
-        });
+        let seizures = self.promises.iter().filter(|(_, quorum)| is_seizure(quorum.get_order()));
         let signers = seizures.flat_map(|(_, quorum)| &quorum.members).map(|each| each.0.into());
         let signers = Vec::from_iter(BTreeSet::from_iter(signers));
         self.first_probe_id = self.next_request_id + 1;
@@ -388,7 +395,7 @@ impl IssuerNode {
             drawn.push(Signed { signer: to_validator_index(*validator), ..forged.clone() });
         }
         let compatible = OrderAcknowledgment::select_compatible(drawn.iter());
-        for target in 0..TARGETS.len() {
+        for (target, account) in TARGETS.into_iter().enumerate() {
             if let Some(quorum) =
                 AcknowledgmentQuorum::select(committee, compatible.iter().copied(), target)
                 && self.is_in_force(target, &quorum)
@@ -401,6 +408,9 @@ impl IssuerNode {
                 scheduler
                     .coverage
                     .add(Counter::FreezesAcrossSequences, promise.1.spans_sequences().into());
+                let has_devices = WALLET_ACCOUNTS.contains(&self.device_account)
+                    && account == self.device_account;
+                scheduler.coverage.add(Counter::FreezesOfDevices, has_devices.into());
                 scheduler.coverage.increment(Counter::AcknowledgedFreezes);
                 self.promises.push(promise);
             }
@@ -434,8 +444,9 @@ impl IssuerNode {
                 let is_shown = quorum.members.iter().any(|(_, account)| match account.pending {
                     PendingDebit::None => false,
                     PendingDebit::Locked { transfer_id, .. } => transfer_id == id,
-                    PendingDebit::Unbounded | PendingDebit::AtMost(_) => {
-                        sequence == account.next_sequence
+                    PendingDebit::Unbounded => sequence == account.next_sequence,
+                    PendingDebit::AtMost(bound) => {
+                        sequence == account.next_sequence && self.find_total(id) <= bound
                     }
                 });
                 let is_permitted =
@@ -452,11 +463,11 @@ impl IssuerNode {
                     .get_validator()
                     .filter(|each| each.get_status().phase == Phase::Active);
                 let has_order = validator.is_none_or(|validator| {
-                    validator
-                        .get_ledger()
-                        .get_network_entries()
-                        .get_orders()
-                        .refuses_vote(&address, None)
+                    let orders = validator.get_ledger().get_network_entries().get_orders();
+                    // A routine baseline may list an older freeze, which must not replace a seizure.
+                    orders.refuses_vote(&address, None)
+                        && (!is_seizure(first.order)
+                            || is_seizure(orders.get_order(&address).copied()))
                 });
                 require!(
                     has_order,
@@ -480,6 +491,10 @@ impl IssuerNode {
             );
         }
     }
+}
+
+fn is_seizure(order: Option<Order>) -> bool {
+    order.is_some_and(|order| order.state == OrderState::Seized)
 }
 
 fn build_list(order: Order, address: Address) -> OrderList {

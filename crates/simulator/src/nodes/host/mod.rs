@@ -2,9 +2,9 @@
 //! so jobs, commits and snapshot steps finish in any order and a crash can fall between any two.
 
 mod checkpoints;
-mod corrupt_archive;
 mod key_change;
 mod replies;
+mod scrub;
 mod standby;
 mod start_up_check;
 mod wrong_path;
@@ -28,7 +28,7 @@ use quorumpay_validator::{
 };
 use rand::Rng;
 
-use self::{start_up_check::PositionMonitor, wrong_path::LostLog};
+use self::{scrub::ScrubState, start_up_check::PositionMonitor, wrong_path::LostLog};
 use super::{
     Damage, DiskFault,
     disks::{MisplacedDisks, SimulatedDisks},
@@ -37,7 +37,7 @@ use super::{
 use crate::{
     Counter,
     adversary::tamper_with_response,
-    checker::{Checked, CommitPoint, require},
+    checker::{Checked, CommitPoint, RequestPoint, require},
     environment::{Clock, Draw, Environment, Event, Timer, trace},
     scenario::to_validator_index,
 };
@@ -77,8 +77,9 @@ struct Process {
     /// How many of the ledger's uncommitted records the checker has seen.
     checked_record_count: usize,
     /// The votes, reads and reports that were requested, by connection and request id. A driver uses
-    /// one id for a batch and for the partial batches that follow it.
-    requests: HashMap<(ConnectionId, u64), Vec<Request>>,
+    /// one id for a batch and for the partial batches that follow it. Each list has the arrival of its first request.
+    requests: HashMap<(ConnectionId, u64), (RequestPoint, Vec<Request>)>,
+    scrub: ScrubState,
 }
 
 pub struct Host {
@@ -94,7 +95,8 @@ pub struct Host {
     commit_delay: Duration,
     /// From a disk loss until the validator is active in the highest incarnation that it announced.
     is_recovery_due: bool,
-
+    /// The next start may find that damage, and so counts as one after a disk loss.
+    is_corrupted_while_running: bool,
     highest_announced: Incarnation,
     /// The incarnation in which the validator was last active.
     active_incarnation: Incarnation,
@@ -118,7 +120,7 @@ impl Host {
             job_delay: random.draw_ms(0..1),
             commit_delay: Duration::from_micros(random.draw_item(&[200, 1000, 5000])),
             is_recovery_due: false,
-
+            is_corrupted_while_running: false,
             highest_announced: Incarnation(0),
             active_incarnation: Incarnation(0),
             misplaced: None,
@@ -189,6 +191,10 @@ impl Host {
             event: HostEvent::Start,
         };
         scheduler.schedule_after(downtime, event);
+        if std::mem::take(&mut self.is_corrupted_while_running) {
+            self.record_loss(environment);
+            self.is_recovery_due = true;
+        }
     }
 
     /// Ends the process after an I/O error, as the server does.
@@ -208,6 +214,10 @@ impl Host {
     }
 
     pub fn damage_disks(&mut self, environment: &mut Environment, damage: Damage) {
+        if matches!(damage, Damage::CorruptLock) && self.is_active() && self.misplaced.is_none() {
+            self.is_corrupted_while_running = true;
+            return self.disks.inject_disk_fault(&mut environment.scheduler, damage);
+        }
         let downtime = environment.scheduler.random.draw_ms(1..200);
         self.crash_process(environment, Crash::PowerLoss, downtime);
         self.record_loss(environment);
@@ -302,6 +312,7 @@ impl Host {
             was_recovering: false,
             checked_record_count: 0,
             requests: HashMap::default(),
+            scrub: ScrubState::default(),
         });
         environment.links.start_listening(self.index);
         self.schedule_event(environment, Duration::ZERO, HostEvent::Maintain);
@@ -337,7 +348,8 @@ impl Host {
             process
                 .requests
                 .entry((client.connection, request.id))
-                .or_default()
+                .or_insert_with(|| (environment.checker.get_request_point(self.index), Vec::new()))
+                .1
                 .push(request.body.clone());
         }
         if let Request::AdvanceCheckpoint(CheckpointInput::Certificate(certificate))
@@ -430,7 +442,15 @@ impl Host {
 
             let point = environment.checker.start_commit(index, validator.get_ledger());
             let installation = validator.get_ledger().get_checkpoints().get_last_installation();
+            let failure_count = validator.get_failed_installation_count();
             let effects: Vec<Effect> = std::iter::from_fn(|| validator.poll_effect(now)).collect();
+            require!(
+                validator.get_failed_installation_count() == failure_count
+                    || self.disks.has_corrupt_archive
+                    || !self.disks.machine.is_powered(),
+                Checkpoints,
+                "validator {index} cannot install a checkpoint on intact disks"
+            );
             let has_installed =
                 validator.get_ledger().get_checkpoints().get_last_installation() != installation;
             if has_installed && is_honest {
@@ -535,7 +555,7 @@ impl Host {
     }
 
     fn run_maintenance(&mut self, environment: &mut Environment) -> Checked {
-        self.replace_disks_with_damaged_lock(environment);
+        self.run_scrub(environment)?;
         let Some(process) = &mut self.process else { return Ok(()) };
         match process.run_maintenance_step() {
             Ok((events, delay)) => {
@@ -552,6 +572,7 @@ impl Host {
                 self.schedule_event(environment, self.job_delay, HostEvent::RunJob(job))
             }
             Action::Reply(mut reply) => {
+                self.observe_damage(environment, &reply.response.body);
                 if environment.scenario.is_honest(self.index) {
                     self.observe_reply(environment, &reply)?;
                 } else {

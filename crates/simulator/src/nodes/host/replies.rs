@@ -23,12 +23,12 @@ impl Host {
         reply: &RoutedResponse,
     ) -> Checked {
         let Some(process) = &self.process else { return Ok(()) };
-        let is_fault_period = environment.is_fault_period();
         let (checker, coverage) = (&mut environment.checker, &mut environment.scheduler.coverage);
         let requests = process.requests.get(&(reply.connection, reply.response.id));
+        let arrival = || requests.expect("the reply answers a request").0;
         // The last request that the reply can answer, or else the last one.
-        let request =
-            requests.into_iter().flatten().max_by_key(|request| match &reply.response.body {
+        let request = requests.into_iter().flat_map(|(_, list)| list).max_by_key(|request| {
+            match &reply.response.body {
                 // The full batch follows a rejection of its prefixed form, whose duplicate may arrive later.
                 Response::Vote(reply) => (
                     has_accepted_leaves(request, &reply.vote),
@@ -36,7 +36,8 @@ impl Host {
                 ),
                 Response::Preflight(_) => (true, !matches!(request, Request::PrefixedPreflight(_))),
                 _ => (true, true),
-            });
+            }
+        });
         if let (Some(Request::PartialVote(partial)), Response::Vote(_)) =
             (request, &reply.response.body)
         {
@@ -65,7 +66,12 @@ impl Host {
                 checker.check_read(self.index, addresses, accounts)?;
             }
             (Some(Request::Preflight(batch)), Response::Preflight(reply)) => {
-                checker.check_preflight_answer(self.index, batch, &reply.answer.body.refused)?;
+                checker.check_preflight_answer(
+                    self.index,
+                    batch,
+                    &reply.answer.body.refused,
+                    arrival(),
+                )?;
             }
             (Some(Request::PrefixedPreflight(prefixed)), Response::Preflight(reply)) => {
                 let finder = process.parts.validator.get_ledger().get_accounts().create_finder();
@@ -73,7 +79,12 @@ impl Host {
                 let mut addresses = batch.list_addresses();
                 finder.resolve_accounts(&mut addresses, &is_truncated);
                 batch.replace_accounts(&addresses);
-                checker.check_preflight_answer(self.index, &batch, &reply.answer.body.refused)?;
+                checker.check_preflight_answer(
+                    self.index,
+                    &batch,
+                    &reply.answer.body.refused,
+                    arrival(),
+                )?;
             }
             (_, Response::Applied(results)) => {
                 // The relay of a returning log fetches its records again.
@@ -142,12 +153,6 @@ impl Host {
             }
             (_, Response::Rejected(Rejection::InvalidSignature)) => {
                 coverage.increment(Counter::InvalidSignatureRejections);
-            }
-            // The operator answers the read error's alert by replacing the disks.
-            (_, Response::Rejected(Rejection::Unreadable))
-                if self.disks.has_corrupt_archive && !is_fault_period =>
-            {
-                self.replace_disks(environment)
             }
             _ => {}
         }

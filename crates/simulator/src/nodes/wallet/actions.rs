@@ -227,6 +227,7 @@ impl WalletNode {
             Counter::WalletConfirmations,
             matches!(request, ExpiryRequest::Confirmation(_)).into(),
         );
+        checker.check_wallet_request(&request)?;
         if checker.record_expiry_request(&request) > 1 {
             let is_excused = self.device.is_some()
                 && checker.count_faulty_acceptors(scenario, &slot) > scenario.get_max_faulty();

@@ -189,14 +189,20 @@ impl WalletNode {
         self.orders.iter().find(|order| !order.is_finished).map(|order| &order.payment)
     }
 
-    /// Checks that no payment is certified after the wallet has reported it as expired or cancelled.
+    /// Returns a slot without a certificate that this store has begun to close.
+    pub fn find_open_revoked_slot(&self, checker: &Checker) -> Option<&Slot> {
+        let slot = self.revoked_slots.iter().find(|slot| !checker.is_certified(slot));
+        slot.filter(|_| self.loss != LossState::Lost)
+    }
+
+    /// Checks that no payment has a quorum of votes although the wallet has reported it as expired or cancelled.
     pub fn check_dropped_payments(&self, checker: &Checker) -> Checked {
         for Order { payment, .. } in self.orders.iter().filter(|order| order.is_dropped) {
-            let certified = checker.find_payment(&payment.output.memo);
+            let payable = checker.find_payable_transfer(&payment.output.memo);
             require!(
-                certified.is_none(),
+                payable.is_none(),
                 ExactlyOnce,
-                "the dropped {:?} is paid by {certified:?}",
+                "the dropped {:?} is paid by {payable:?}",
                 payment.key
             );
         }
@@ -383,7 +389,17 @@ impl WalletNode {
                     .add(Counter::DevicePayments, (self.device.is_some() && !*is_finished).into());
                 Counter::WalletPayments
             }
-            Err(WalletError::NotSent(_) | WalletError::Unavailable(_)) => {
+            Err(error @ (WalletError::NotSent(_) | WalletError::Unavailable(_))) => {
+                if matches!(error, WalletError::NotSent(_)) {
+                    let payable = environment.checker.find_payable_transfer(&payment.output.memo);
+                    require!(
+                        payable.is_none(),
+                        ExactlyOnce,
+                        "the unsent {:?} is paid by {payable:?}",
+                        payment.key
+                    );
+                    environment.scheduler.coverage.increment(Counter::UnsentPayments);
+                }
                 let statuses = self.machine.enqueue(std::slice::from_ref(payment));
                 if self.has_restored_backup && statuses.is_err() {
                     *is_finished = true;

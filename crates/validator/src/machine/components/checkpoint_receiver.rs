@@ -50,11 +50,12 @@ impl Download {
 pub(crate) struct CheckpointReceiver {
     archives: Archives,
     download: Option<Download>,
+    pub failed_installation_count: u64,
 }
 
 impl CheckpointReceiver {
     pub fn new(archives: Archives) -> Self {
-        Self { archives, download: None }
+        Self { archives, download: None, failed_installation_count: 0 }
     }
 
     /// A relay that gives up or restarts sends nothing more, so this also runs periodically.
@@ -192,6 +193,7 @@ impl CheckpointReceiver {
                 )
             })
         });
+        self.failed_installation_count += u64::from(plan.is_err());
         plan.inspect_err(|error| tracing::error!("cannot install checkpoint {rank}: {error:#}"))
             .ok()
     }

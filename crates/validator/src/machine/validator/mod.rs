@@ -305,6 +305,11 @@ impl Validator {
         self.certificate_pipeline.sync_state.is_initial_catch_up_pending(self.context.now)
     }
 
+    /// Returns how many complete downloads of a checkpoint this process has failed to install.
+    pub fn get_failed_installation_count(&self) -> u64 {
+        self.checkpoint_receiver.failed_installation_count
+    }
+
     /// Returns whether all commits wait for the snapshot of an installed checkpoint.
     pub fn is_installing(&self) -> bool {
         self.context.outbox.group_commit.is_installing
