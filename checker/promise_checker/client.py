@@ -65,7 +65,7 @@ Json = dict[str, Any]
 # A gateway answers within 2 s, so a longer silence means that it is paused or starved.
 HTTP_TIMEOUT = aiohttp.ClientTimeout(total=3)
 CALL_TIMEOUT_S = 1.5
-VOTE_REQUEST, CERTIFY_REQUEST, APPLY_REQUEST, READ_REQUEST, READ_PARTIAL_REQUEST = 0, 1, 2, 3, 38
+VOTE_REQUEST, CERTIFY_REQUEST, APPLY_REQUEST, READ_PARTIAL_REQUEST = 0, 1, 2, 38
 APPLY_PAYMENT_REQUEST, PREFIXED_VOTE_REQUEST = 24, 26
 REJECTED_RESPONSE, VOTE_RESPONSE, APPLIED_RESPONSE, READ_RESPONSE = 0, 2, 3, 4
 UNRESOLVED_PREFIX = 10
@@ -130,8 +130,6 @@ class Client:
         """The state of each equivocator for as long as its only slot is not applied."""
         self.network = record.network
         self.session = session
-        self.uses_partial_reads = True
-        """False while a validator may run release 0.4.0, which lacks `ReadPartial`."""
 
     def sign_transfer(self, key: SigningKey, transfer: Transfer, intent: Intent) -> SignedTransfer:
         self.record.signings[transfer] = Signing(intent, monotonic())
@@ -357,24 +355,23 @@ class Client:
         return result
 
     async def read_validator(self, validator: int, addresses: Sequence[bytes]) -> SignedRead | None:
-        """Returns `None` without an answer, or if any but an equivocator's account is withheld."""
+        """Records the answer. Returns it unless an account is withheld whose slot must close.
+
+        In the result, a withheld account has its entry of `equivocator_accounts`.
+        """
         start, nonce = monotonic(), os.urandom(16)
-        is_partial = self.uses_partial_reads
-        variant = READ_PARTIAL_REQUEST if is_partial else READ_REQUEST
-        request = bytes([variant]) + encode_read_request(nonce, addresses)
+        request = bytes([READ_PARTIAL_REQUEST]) + encode_read_request(nonce, addresses)
         decoder = await self.call_validator(validator, request, READ_RESPONSE)
         if decoder is None:
             return None
         _signer = decoder.read_integer(1)
         values = decoder.read_list(lambda: decode_account(decoder))
-        accounts = dict(zip(addresses, values, strict=False))
-        withheld = frozenset(key for key, value in accounts.items() if value.is_withheld())
-        if not withheld <= self.equivocator_accounts.keys():
-            return None
-        accounts |= {address: self.equivocator_accounts[address] for address in withheld}
-        signature = decoder.read_bytes(64)
-        read = SignedRead(
-            validator, start, monotonic(), nonce, accounts, signature, withheld, is_partial
-        )
+        accounts, signature = dict(zip(addresses, values, strict=False)), decoder.read_bytes(64)
+        read = SignedRead(validator, start, monotonic(), nonce, accounts, signature, True)
         self.record.direct_reads.append(read)
-        return read
+        for address, sequence in read.list_withheld_slots():
+            state = self.equivocator_accounts.get(address)
+            if state is None or state.next_sequence != sequence:
+                return None
+            accounts = accounts | {address: state}
+        return read._replace(accounts=accounts)

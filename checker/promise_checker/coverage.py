@@ -72,6 +72,7 @@ def count_coverage(record: Record) -> dict[str, int]:
         "refused certificates": statuses[422],
         "validator sockets": len(record.validator_sockets),
         "direct reads": len(record.direct_reads),
+        "withheld accounts": sum(len(read.list_withheld_slots()) for read in record.direct_reads),
         "signed replies from gateways": len(record.gateway_reads),
         "quorum reads": len(record.quorum_reads),
         "feed payments": len(record.final_feed),

@@ -1,5 +1,7 @@
 """What a record proves: the verified certificates, and the accounts that follow from them."""
 
+import functools
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
@@ -18,7 +20,7 @@ from .protocol import (
     compute_transfer_id,
     find_proof_error,
 )
-from .record import DISK_LOSSES, KEY_CHANGES, Payment, Record, SignedRead
+from .record import DISK_LOSSES, Payment, Record, SignedRead
 
 
 class Claim(NamedTuple):
@@ -79,7 +81,8 @@ class Evidence:
     def get_permitted_fee(self, transfer: Transfer) -> int:
         """Returns the last output's amount if it is a fee for new recipients, or else 0.
 
-        A recipient is new unless the funding or an earlier transfer of the sender has paid it.
+        A recipient is new unless the funding or an earlier transfer of the sender has paid it, or
+        every honest validator had shown its account before the sender's first call for it.
         """
         if not transfer.outputs:
             return 0
@@ -91,16 +94,49 @@ class Evidence:
             if earlier := self.final_transfers.get(Slot(transfer.slot.sender, sequence)):
                 earlier_outputs += earlier.outputs
         opened = {self.record.treasury, *(output.recipient for output in earlier_outputs)}
-        new_count = len({payment.recipient for payment in payments} - opened)
+        new_count = sum(
+            not self.was_opened_before_calls(transfer.slot.sender, recipient)
+            for recipient in {payment.recipient for payment in payments} - opened
+        )
         return amount if amount in range(0, OPENING_FEE * new_count + 1, OPENING_FEE) else 0
+
+    @functools.cached_property
+    def opening_times(self) -> dict[tuple[int, bytes], float]:
+        """When each honest validator has first shown each account with a credit."""
+        reads = sorted(self.list_honest_reads(), key=lambda read: read.end, reverse=True)
+        return {
+            (read.validator, address): read.end
+            for read in reads
+            for address, account in read.accounts.items()
+            if account.credit_count
+        }
+
+    def was_opened_before_calls(self, sender: bytes, recipient: bytes) -> bool:
+        starts = [
+            call.start
+            for call in self.record.wallet_calls
+            if call.sender == sender and any(out.recipient == recipient for out in call.outputs)
+        ]
+        honest = set(self.network.validators) - self.record.byzantine_validators
+        times = (self.opening_times.get((index, recipient), math.inf) for index in honest)
+        return max(times) < min(starts, default=0)
 
     def list_honest_reads(self) -> list[SignedRead]:
         reads = self.record.direct_reads + self.record.gateway_reads
         return [read for read in reads if read.validator not in self.record.byzantine_validators]
 
     def list_complete_reads(self) -> list[SignedRead]:
-        """Returns the reads of all accounts by validators that were not lying."""
-        reads = [read for read in self.list_honest_reads() if self.record.treasury in read.accounts]
+        """Returns the reads of all accounts by validators that were not lying.
+
+        A withheld account has the state that follows from the certificates below the sequences.
+        """
+        ledger, reads = ReferenceLedger(self), []
+        for read in self.list_honest_reads():
+            if self.record.treasury in read.accounts:
+                if slots := read.list_withheld_slots():
+                    ledger.seek_sequences(read.accounts)
+                states = {slot.sender: ledger.get_account(slot.sender) for slot in slots}
+                reads.append(read._replace(accounts=read.accounts | states))
         return reads + self.record.final_reads
 
     def list_checkpoints(self) -> list[tuple[CheckpointCertificate, Rows]]:
@@ -122,13 +158,12 @@ class Evidence:
         }
         return len(roots) >= 2
 
-    def list_disk_losses(self, process: str) -> list[float]:
+    def list_fault_times(self, process: str, *kinds: str) -> list[float]:
         faults = (fault for entry in self.record.rounds for fault in entry.faults)
-        return [
-            fault.start
-            for fault in faults
-            if fault.process == process and fault.kind in DISK_LOSSES + KEY_CHANGES
-        ]
+        return [fault.start for fault in faults if fault.process == process and fault.kind in kinds]
+
+    def list_disk_losses(self, process: str) -> list[float]:
+        return self.list_fault_times(process, *DISK_LOSSES, "replace_holder")
 
 
 class ReferenceLedger:

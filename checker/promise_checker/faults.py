@@ -179,7 +179,9 @@ class FaultInjector:
         directory, config = self.cluster.directory / name, self.cluster.get_config_path(name)
         data, backup = directory / "data", directory / "backup"
         if kind in KEY_CHANGES:
-            await replace_key(self.cluster, self.record.network, int(name.partition("-")[2]))
+            # The round that replaces holders also has liars.
+            seat, is_forced = int(name.partition("-")[2]), kind == "replace_holder"
+            await replace_key(self.cluster, self.record.network, seat, is_forced=is_forced)
         match kind:
             case "replace_holder":
                 shutil.rmtree(data)

@@ -10,8 +10,11 @@ from .protocol import Network, SeatKey, compute_key_version
 DELEGATION_FILES = ("auditor.delegation", "indexer-0/key/key.delegation")
 
 
-async def replace_key(cluster: Cluster, network: Network, seat: int) -> None:
-    """Certifies a new key for the stopped validator `seat`, and installs it."""
+async def replace_key(cluster: Cluster, network: Network, seat: int, *, is_forced: bool) -> None:
+    """Certifies a new key for the stopped validator `seat`, and installs it.
+
+    Without `is_forced`, the command refuses a change beside more than f faults.
+    """
     directory, current = cluster.directory, cluster.directory / "current.toml"
     keys = [directory / f"validator-{index}/key/key.toml" for index in network.validators]
     new_key, proposal = directory / "new.key", directory / "new.proposal"
@@ -30,8 +33,8 @@ async def replace_key(cluster: Cluster, network: Network, seat: int) -> None:
         for index, approval in zip(approvers, approvals, strict=True):
             options = f"--validator-key={keys[index]}", f"--output={approval}"
             tasks.create_task(run_committee("approve", f"--proposal={proposal}", *options))
-    # A round with liars exceeds f faults.
-    await run_committee("submit", "--force", f"--proposal={proposal}", *approvals)
+    force_options = ["--force"] if is_forced else []
+    await run_committee("submit", *force_options, f"--proposal={proposal}", *approvals)
     await run_committee("update")
 
     new_key.replace(keys[seat])

@@ -16,7 +16,7 @@ from .protocol import Account, Certificate, Network, Output, Proof, Receipt, Slo
 RECORD_VERSION = 1
 # The faults after which a validator must recover, and an indexer may refuse a cursor.
 DISK_LOSSES = ("wipe", "rollback", "restore", "corrupt", "delete_watermark")
-# The new key starts on the directories of the old one, or recovers on empty ones.
+# The new key needs no recovery on the directories of the old one, but recovers on empty ones.
 KEY_CHANGES = ("rotate_key", "replace_holder")
 # After these replies of the wallet service, a client repeats its request.
 UNFINISHED_STATUSES = ("pending", "no_response", "unavailable", "overloaded")
@@ -123,11 +123,13 @@ class SignedRead(NamedTuple):
     end: float
     nonce: bytes
     accounts: dict[bytes, Account]
-    """In the order of the request."""
+    """In the order of the request. Only a partial read has the markers of withheld accounts."""
     signature: bytes
-    withheld: frozenset[bytes] = frozenset()
-    """Equivocators that the validator withholds. `accounts` has their state before their slot."""
     is_partial: bool = False
+
+    def list_withheld_slots(self) -> list[Slot]:
+        accounts = self.accounts.items()
+        return [Slot(key, state.next_sequence) for key, state in accounts if state.is_withheld()]
 
 
 class QuorumRead(NamedTuple):

@@ -30,6 +30,7 @@ from promise_checker.cluster import MAX_RECORD_BYTES
 from promise_checker.protocol import (
     OPENING_FEE,
     OPENING_FEE_MEMO,
+    WITHHELD_ACCOUNT,
     Account,
     Certificate,
     Output,
@@ -177,13 +178,19 @@ def show_balance_after_fee(fee_amount: int, balance: int) -> Changes:
     }
 
 
-def withhold_account(time: float) -> Changes:
-    read = sign_read(0, time, FUNDED_ACCOUNTS)._replace(withheld=frozenset([ALICE]))
+def withhold_account(time: float, address: bytes = ALICE, sequence: int = 0) -> Changes:
+    marker = WITHHELD_ACCOUNT._replace(next_sequence=sequence)
+    read = sign_read(0, time, FUNDED_ACCOUNTS | {address: marker})
     return {"direct_reads": [*CORRECT.direct_reads, read]}
 
 
-def wipe_validator(time: float) -> Changes:
-    return {"rounds": [ROUND._replace(faults=(Fault("wipe", "validator-0", time),))]}
+def wipe_validator(time: float, kind: str = "wipe") -> Changes:
+    return {"rounds": [ROUND._replace(faults=(Fault(kind, "validator-0", time),))]}
+
+
+def show_merchant(time: float, validators: list[int]) -> Changes:
+    accounts = {MERCHANT: FINAL_ACCOUNTS[MERCHANT]}
+    return {"direct_reads": [sign_read(index, time, accounts) for index in validators]}
 
 
 FALSIFICATIONS: dict[str, list[Changes]] = {
@@ -233,6 +240,11 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         withhold_account(3),
         withhold_account(3) | wipe_validator(4),
         withhold_account(7) | wipe_validator(1),
+        withhold_account(7) | wipe_validator(6, "rotate_key"),
+        withhold_account(7, MERCHANT) | wipe_validator(6),
+        withhold_account(7, sequence=1) | wipe_validator(6),
+        # The validator has recovered before the transfer is signed.
+        withhold_account(2.5) | wipe_validator(2.2),
     ],
     "certificates_verify": [
         change_submission(certificate=certify_transfer(PURCHASE, [0, 1])),
@@ -258,6 +270,7 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         add_votes(CONFLICT, 0, view=((0, 1),)),
         WIPE,
         add_votes(CONFLICT, 0, view=((0, 1),)) | WRONG_DIRECTORY,
+        add_votes(CONFLICT, 0, view=((0, 1),)) | wipe_validator(1, "rotate_key"),
     ],
     "honest_votes_are_valid": [
         {"direct_votes": [MISPLACED_VOTE]},
@@ -448,7 +461,23 @@ def test_service_balance_deducts_exactly_the_permitted_fee(
 
 def test_validator_may_withhold_a_slot_that_its_lost_disk_had_applied() -> None:
     record = dataclasses.replace(CORRECT, **withhold_account(7), **wipe_validator(6))
-    assert find_violations(record)["withholding_follows_recovery"] == []
+    violations = find_violations(record)
+    assert [name for name in violations if violations[name]] == ["incarnation_follows_disk_loss"]
+
+
+@pytest.mark.parametrize(
+    ("shown", "is_violation"),
+    [
+        (show_merchant(-1, [0, 1, 2]), True),
+        (show_merchant(-1, [0, 1, BYZANTINE]), False),
+        (show_merchant(9, [0, 1, 2]), False),
+    ],
+)
+def test_fee_is_needless_once_every_honest_validator_has_shown_the_recipient(
+    shown: Changes, is_violation: bool
+) -> None:
+    record = dataclasses.replace(CORRECT, **pay_with_fee([MERCHANT], FEE), **shown)
+    assert bool(find_violations(record)["only_authorized_transfers_settle"]) == is_violation
 
 
 def test_every_check_has_a_falsification() -> None:

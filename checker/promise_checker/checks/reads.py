@@ -2,13 +2,14 @@
 
 import bisect
 import itertools
+import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from ..encoding import Domain, compute_hash
 from ..evidence import Evidence, ReferenceLedger
-from ..protocol import WITHHELD_ACCOUNT, Slot, encode_accounts, encode_read_request, is_signed
-from ..record import SignedRead
+from ..protocol import Slot, encode_accounts, encode_read_request, is_signed
+from ..record import Intent, SignedRead
 
 
 def check_read_signatures_verify(evidence: Evidence) -> Iterator[str]:
@@ -17,8 +18,7 @@ def check_read_signatures_verify(evidence: Evidence) -> Iterator[str]:
         request = encode_read_request(read.nonce, list(read.accounts))
         domain = Domain.PARTIAL_READ_REQUEST if read.is_partial else Domain.READ_REQUEST
         context = compute_hash(domain, request)
-        accounts = read.accounts | dict.fromkeys(read.withheld, WITHHELD_ACCOUNT)
-        reply = bytes([read.validator]) + encode_accounts(accounts.values()) + read.signature
+        reply = bytes([read.validator]) + encode_accounts(read.accounts.values()) + read.signature
         if not any(
             is_signed(evidence.network, Domain.READ_REPLY, context, reply, version)
             for version in evidence.network.get_seat_keys(read.validator)
@@ -69,7 +69,10 @@ def check_validators_converge(evidence: Evidence) -> Iterator[str]:
 
 
 def find_regressions(reads: Iterable[SignedRead]) -> Iterator[str]:
-    """Compares each read with those that had ended when it started."""
+    """Compares each read with those that had ended when it started.
+
+    A withheld account may lack its last transfer, which the recovery has restored as a lock.
+    """
     by_start = sorted(reads, key=lambda read: read.start)
     unfinished = sorted(by_start, key=lambda read: read.end, reverse=True)
     highest: dict[bytes, int] = defaultdict(int)
@@ -78,7 +81,7 @@ def find_regressions(reads: Iterable[SignedRead]) -> Iterator[str]:
             for address, account in unfinished.pop().accounts.items():
                 highest[address] = max(highest[address], account.next_sequence)
         for address, account in read.accounts.items():
-            if account.next_sequence < highest[address] and address not in read.withheld:
+            if account.next_sequence + account.is_withheld() < highest[address]:
                 yield (
                     f"validator {read.validator} at {read.end:.3f} reports sequence "
                     f"{account.next_sequence} for {address.hex()} after {highest[address]}"
@@ -92,21 +95,44 @@ def check_sequences_never_decrease(evidence: Evidence) -> Iterator[str]:
         yield from find_regressions(read for read in honest_reads if read.validator == validator)
 
 
+def find_lock_times(evidence: Evidence) -> Callable[[Slot], float]:
+    """Returns a function that gives the first time at which a validator can have locked a slot."""
+    record = evidence.record
+    times: dict[Slot, float] = {}
+    for transfer, (intent, time) in record.signings.items():
+        if intent not in (Intent.OVERDRAFT, Intent.FORGERY):
+            times[transfer.slot] = min(time, times.get(transfer.slot, time))
+    # A wallet's slots are unknown, so each counts from the first request to that wallet.
+    requests = [(call.start, call.sender) for call in record.wallet_calls]
+    requests += [(reply.start, reply.sender) for reply in record.service_replies]
+    wallet_times = {sender: time for time, sender in sorted(requests, reverse=True)}
+    return lambda slot: times.get(slot, wallet_times.get(slot.sender, math.inf))
+
+
 def check_withholding_follows_recovery(evidence: Evidence) -> Iterator[str]:
-    """An honest validator withholds an account only from a recovery until it applies that slot."""
-    reads = sorted(evidence.list_honest_reads(), key=lambda read: read.start)
+    """An honest validator withholds only a slot from before its recovery, until it applies that."""
+    get_lock_time = find_lock_times(evidence)
+    all_reads = sorted(evidence.list_honest_reads(), key=lambda read: read.start)
     for validator in evidence.network.validators:
         losses = evidence.list_disk_losses(f"validator-{validator}")
-        applied: dict[bytes, SignedRead] = {}
-        for read in (read for read in reads if read.validator == validator):
-            last_loss = max((time for time in losses if time < read.end), default=None)
-            for address in read.withheld:
-                earlier = applied.get(address)
-                if last_loss is None or (
-                    earlier and last_loss < earlier.start and earlier.end < read.start
-                ):
-                    yield f"validator {validator} at {read.end:.3f} withholds {address.hex()}"
-            applied |= {key: read for key, state in read.accounts.items() if state.next_sequence}
+        reads = [read for read in all_reads if read.validator == validator]
+        # For each disk loss and account, the reads after that loss that have ended first.
+        first_reads: dict[tuple[float, bytes], SignedRead] = {}
+        recovery_ends: dict[float, float] = {}
+        for read in sorted(reads, key=lambda read: read.end, reverse=True):
+            loss = max((time for time in losses if time < read.start), default=-math.inf)
+            recovery_ends[loss] = read.end
+            first_reads.update(dict.fromkeys(((loss, key) for key in read.accounts), read))
+        for read in reads:
+            loss = max((time for time in losses if time < read.end), default=-math.inf)
+            for slot in read.list_withheld_slots():
+                first = first_reads.get((loss, slot.sender), read)
+                is_inherited = get_lock_time(slot) < recovery_ends.get(loss, math.inf) and (
+                    first.end >= read.start
+                    or first.accounts[slot.sender] == read.accounts[slot.sender]
+                )
+                if loss not in losses or not is_inherited:
+                    yield f"validator {validator} at {read.end:.3f} withholds {slot}"
 
 
 def check_quorum_reads_are_bounded(evidence: Evidence) -> Iterator[str]:

@@ -55,20 +55,24 @@ def check_one_vote_per_slot(evidence: Evidence) -> Iterator[str]:
 
 
 def check_incarnation_follows_disk_loss(evidence: Evidence) -> Iterator[str]:
-    """An honest validator's incarnation changes after a disk loss or a key change, not a crash."""
-    losses = {
-        index: evidence.list_disk_losses(f"validator-{index}")
-        for index in evidence.network.validators
-    }
-    incarnations: dict[int, set[int]] = {index: {0} for index in losses}
+    """An honest validator's incarnation changes after a disk loss or a key change, not a crash.
+
+    A new key on intact disks starts at the number 0, because it needs no recovery.
+    """
+    incarnations: dict[int, set[int]] = {index: {0} for index in evidence.network.validators}
     for _, _, vote in evidence.record.direct_votes:
         incarnations[vote.signer].add(vote.incarnation)
     for signer, seen in incarnations.items():
-        if (
-            signer not in evidence.record.byzantine_validators
-            and len(seen) != len(losses[signer]) + 1
-        ):
-            yield f"validator {signer} voted as {seen} with {len(losses[signer])} disk losses"
+        name = f"validator-{signer}"
+        loss_count = len(evidence.list_disk_losses(name))
+        rotation_count = len(evidence.list_fault_times(name, "rotate_key"))
+        recovery_count = sum(incarnation % (1 << 32) > 0 for incarnation in seen)
+        is_expected = (recovery_count, len(seen)) == (loss_count, 1 + loss_count + rotation_count)
+        if signer not in evidence.record.byzantine_validators and not is_expected:
+            yield (
+                f"validator {signer} voted as {seen} "
+                f"with {loss_count} disk losses and {rotation_count} key rotations"
+            )
 
 
 def check_honest_votes_are_valid(evidence: Evidence) -> Iterator[str]:
