@@ -55,6 +55,8 @@ pub(crate) struct Fetcher {
     pub(crate) position: ArchivePosition,
     /// Whether the source also serves records beyond those that block the head of its queue.
     pub(crate) is_prefetch_enabled: bool,
+    /// Whether any source of the follower does.
+    pub(crate) has_prefetching_peer: bool,
     pub(crate) probe: LinkProbe,
     preferred_form: RecordForm,
     untruncated_end_time: Duration,
@@ -76,6 +78,7 @@ impl Fetcher {
         Self {
             position: ArchivePosition::ZERO,
             is_prefetch_enabled: true,
+            has_prefetching_peer: true,
             probe: LinkProbe::new(),
             preferred_form: config.record_form,
             untruncated_end_time: Duration::ZERO,
@@ -146,12 +149,20 @@ impl Fetcher {
             return None;
         }
         let is_overdue = |record: &MissingRecord| record.grace_end_time <= sync_time;
+        // A source without prefetching leaves the others time to list a backlog.
+        let yields_backlog = !self.is_prefetch_enabled
+            && self.has_prefetching_peer
+            && listing.get_lag() > INITIAL_CHUNK_LENGTH as u64;
         let mut foreign_request_time = None;
         // Whatever blocks the head is fetched even while this source's share of the buffer is full,
         // because the buffered records wait for the head.
         let blocking = listing.iter_from(head_position).take_while(|(_, id)| {
             missing.get(id).is_some_and(|record| match record.stage {
-                Stage::Listed => is_overdue(record),
+                Stage::Listed => {
+                    is_overdue(record)
+                        && (!yields_backlog
+                            || timer.poll_deadline(record.grace_end_time + MIN_HEDGE_DELAY))
+                }
                 Stage::Requested { server, time, ref earlier_servers } => {
                     let servers = earlier_servers.iter().copied().chain([server]);
                     let delay =

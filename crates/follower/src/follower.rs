@@ -125,9 +125,15 @@ impl ArchiveFollower {
         self.sources[usize::from(source)].is_paused = is_paused;
     }
 
-    /// Without prefetching, `source` serves only the records that block the head of its queue.
-    pub fn set_prefetch_enabled(&mut self, source: ValidatorIndex, is_enabled: bool) {
-        self.sources[usize::from(source)].fetcher.is_prefetch_enabled = is_enabled;
+    /// Any other source serves only the records that block the head of its queue, and a backlog only after a delay.
+    pub fn set_prefetching_sources(&mut self, is_prefetching: impl Fn(ValidatorIndex) -> bool) {
+        let is_enabled = |index: &usize| is_prefetching(ValidatorIndex(*index as u8));
+        let has_prefetching_peer = self.rotation.iter().any(is_enabled);
+        for index in &self.rotation {
+            let fetcher = &mut self.sources[*index].fetcher;
+            fetcher.is_prefetch_enabled = is_enabled(index);
+            fetcher.has_prefetching_peer = has_prefetching_peer;
+        }
     }
 
     pub fn set_sink_state(&mut self, sink: SinkState) {

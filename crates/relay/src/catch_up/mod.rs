@@ -170,9 +170,7 @@ impl CatchUp {
 
     /// Prefetches only from `active` peers. Any other may need its CPU and link for its own catch-up.
     pub(crate) fn set_active_validators(&mut self, active: ValidatorSet) {
-        for search in &self.searches {
-            self.follower.set_prefetch_enabled(search.peer, active.contains(search.peer));
-        }
+        self.follower.set_prefetching_sources(|peer| active.contains(peer));
     }
 
     pub(crate) fn poll(&mut self, context: &mut Context<impl From<RequestKind>>, is_paused: bool) {

@@ -125,10 +125,14 @@ fn backlog_is_fetched_once_evenly_and_in_causal_order() {
 
 #[test]
 fn inactive_peer_serves_the_backlog_only_if_no_active_peer_has_it() {
-    for (holders, expected_counts) in [(1..7, 0..=64), (1..2, 1200..=1200)] {
+    let records = Cluster::start(7).build_records_to(ACCOUNT_COUNT, 1, 0..1200, 400);
+    let seeded_cases = (0..16).map(|start_count| (1..7, start_count, 0..=64));
+    for (holders, start_count, expected_counts) in seeded_cases.chain([(1..2, 0, 1200..=1200)]) {
         let mut cluster = Cluster::start(7);
+        // Each start changes the seed of the next relay, and so its order of the peers.
+        (0..start_count).for_each(|_| cluster.start_relay(0, &Default::default()));
         (0..7).for_each(|index| drop(cluster.stop_relay(index)));
-        cluster.apply_records(holders, &cluster.build_records_to(ACCOUNT_COUNT, 1, 0..1200, 400));
+        cluster.apply_records(holders, &records);
         // Without its relay, validator 1 cannot pass its start-up check.
         cluster.stop_validator(1);
         cluster.start_validator(1);
