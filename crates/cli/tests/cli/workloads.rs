@@ -97,6 +97,7 @@ fn shed_equivocations_are_resent_until_every_slot_is_split() {
     let faults = "{ kind = 'pause', at_s = 0, duration_s = 2, count = 4 }";
     let report = run_workload(4, 2, &[traffic], faults);
     assert_all_completed(&report, "equivocation");
+    assert!(report["equivocation"]["shed"].as_u64() > Some(0), "{}", report["equivocation"]);
     assert_eq!(report["equivocation"]["certified_once"], 0, "{}", report["equivocation"]);
 }
 
@@ -282,6 +283,15 @@ fn validators_with_lost_disks_recover_and_then_replace_others() {
         assert_recovered(&report, [(1, "wipe"), (2, "rollback"), (3, "pause"), (4, "pause")]);
     assert!(missed.iter().all(|count| *count > 0), "{missed:?}");
     assert_eq!(report["equivocation"]["certified_twice"], 0);
+}
+
+#[test]
+fn history_has_the_keys_that_sign_after_a_key_change() {
+    // Only the new key completes a quorum during the pause.
+    let faults = "
+        { kind = 'replace_key', at_s = 0, duration_s = 0.5, indexes = [3] },
+        { kind = 'pause', at_s = 5, duration_s = 2, indexes = [1] }";
+    run_workload(4, 7, &[RETAIL], faults);
 }
 
 #[test]

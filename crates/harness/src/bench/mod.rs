@@ -214,6 +214,11 @@ impl Run<'_> {
         honest: &[ValidatorIndex],
     ) -> Result<ShardResult> {
         result.measurements.merge(resolve_deferred_slots(&self.plan, honest, AUDIT_TIMEOUT).await?);
+        if let Some(history) = &self.plan.history {
+            let changes = self.plan.network.get_committee().list_key_changes();
+            let changes = changes.into_iter().map(Arc::unwrap_or_clone).collect();
+            history.write_events([Event::KeyChanges(changes)])?;
+        }
         Ok(result)
     }
 

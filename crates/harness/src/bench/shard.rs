@@ -20,7 +20,7 @@ use crate::{
 };
 
 const PREFIX: &str = "quorumpay-shard-";
-const VERSION: &str = "5";
+const VERSION: &str = "6";
 /// A decompressed result: a day of twenty sources at 500 bytes per second each, rounded up.
 const MAX_RESULT_BYTES: u64 = 1 << 30;
 

@@ -282,6 +282,7 @@ impl<'a> Equivocator<'a> {
     fn close_attack(&mut self, index: usize, attack: OpenAttack) {
         let committee = self.plan.network.get_committee();
         let slot = &mut self.slots[index];
+        self.recorder.measurements.equivocation.shed += u64::from(!attack.shed_counts.is_empty());
         if attack.voters.len() < committee.get_quorum() {
             let result = match attack.outstanding_count {
                 0 => ArrivalResult::Refused,

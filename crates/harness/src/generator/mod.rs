@@ -162,3 +162,41 @@ fn spawn_thread<'scope>(
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(run())
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    /// Returns the plan of one second of the source `traffic`.
+    pub fn create_plan(traffic: &str) -> Plan {
+        let workload = Workload::from_toml(&format!(
+            "name = 'test'\nseed = 1\nvalidators = 4\naccounts = 100\nduration_s = 1\n\
+             traffic = [{traffic}]"
+        ))
+        .unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let accounts = Accounts::open_or_create(&workload, &directory.path().join("genesis"));
+        let (accounts, shard) = (Arc::new(accounts.unwrap()), Partition::ALL);
+        // No validator listens at its endpoints.
+        let network = TestNetwork::new(4, &[10]).network;
+        Plan {
+            sender_states: SenderStates::new(&workload, accounts.clone(), shard, None),
+            owners: SenderOwners::assign(&workload, &network, &accounts, shard),
+            workload,
+            network,
+            accounts,
+            shard,
+            traffic_seed: 1,
+            audit_seed: 1,
+            used_sender_counts: Default::default(),
+            start: Instant::now(),
+            get_byzantine: Box::new(Vec::new),
+            has_pending_faults: Default::default(),
+            history: None,
+            deferred_slots: Default::default(),
+            progress: Default::default(),
+        }
+    }
+}

@@ -342,9 +342,16 @@ async fn apply_deferred(
         }
         sleep(RETRY_DELAY).await;
     }
+    let advice = match plan.shard.count {
+        1 => "",
+        _ => {
+            "; another shard may have paid that sender, so this run is inconclusive: repeat it with one \
+              shard, or without pruning"
+        }
+    };
     bail!(
         "{} attacked slots are unresolved: the certificate is pruned, and neither the collected votes \
-         nor the sender's balance identify its transfer",
+         nor the sender's balance identify its transfer{advice}",
         slots.len()
     )
 }
@@ -521,45 +528,15 @@ fn record_transfer(
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::Arc, time::Instant};
-
     use quorumpay_protocol::testing::TestNetwork;
 
     use super::*;
-    use crate::{
-        accounts::Accounts,
-        generator::{Partition, SenderOwners, SenderStates, schedule::Arrival},
-        workload::Workload,
-    };
+    use crate::generator::schedule::Arrival;
 
     fn create_plan() -> Plan {
-        let workload = Workload::from_toml(
-            "name = 'test'\nseed = 1\nvalidators = 4\naccounts = 100\nduration_s = 1\n\
-             traffic = [{ name = 'equivocation', kind = 'equivocation', rate = 1 }]",
+        crate::generator::tests::create_plan(
+            "{ name = 'equivocation', kind = 'equivocation', rate = 1 }",
         )
-        .unwrap();
-        let directory = tempfile::tempdir().unwrap();
-        let accounts = Accounts::open_or_create(&workload, &directory.path().join("genesis"));
-        let (accounts, shard) = (Arc::new(accounts.unwrap()), Partition::ALL);
-        // No validator listens at its endpoints.
-        let network = TestNetwork::new(4, &[10]).network;
-        Plan {
-            sender_states: SenderStates::new(&workload, accounts.clone(), shard, None),
-            owners: SenderOwners::assign(&workload, &network, &accounts, shard),
-            workload,
-            network,
-            accounts,
-            shard,
-            traffic_seed: 1,
-            audit_seed: 1,
-            used_sender_counts: Default::default(),
-            start: Instant::now(),
-            get_byzantine: Box::new(Vec::new),
-            has_pending_faults: Default::default(),
-            history: None,
-            deferred_slots: Default::default(),
-            progress: Default::default(),
-        }
     }
 
     fn create_slot() -> AttackedSlot {
@@ -606,6 +583,16 @@ mod tests {
         assert_eq!(find_positions(&slot), [None, None, Some(0), Some(1), None]);
         slot.is_uncertifiable = true;
         assert_eq!(find_positions(&slot), [None; 5]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a shard knows only its own credits")]
+    fn known_issue_credit_of_another_shard_hides_a_pruned_transfer() {
+        let (plan, slot) = (create_plan(), create_slot());
+        let amount = sign_conflicts(&plan, &slot.arrival)[0].0.transfer.get_total().0;
+        let balance = Amount(plan.sender_states.get_certified_funds(0) - amount + 1000);
+        let position = find_debited_position(&plan, &slot, balance);
+        assert_eq!(position, Some(0), "known issue: a shard knows only its own credits");
     }
 
     #[test]

@@ -31,6 +31,14 @@ struct Checker<'a> {
 /// Checks the entries of all shards of one run. Fails if the history itself is incomplete.
 pub fn check_history(entries: &[Entry]) -> Result<Verdict> {
     let (network, shard_count) = find_start(entries)?;
+    for entry in entries {
+        if let Event::KeyChanges(changes) = &entry.event {
+            for change in changes {
+                let result = network.get_committee().add_key_change(change);
+                result.context("the history has an invalid key change")?;
+            }
+        }
+    }
     let accounts = entries.iter().filter_map(|entry| match entry.event {
         Event::Account { address, balance, next_sequence } => {
             Some((address, (balance, next_sequence)))

@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use quorumpay_client::{CertifiedTransfer, Outcome, Reply};
 use quorumpay_monitor::expectation::LedgerSummary;
 use quorumpay_protocol::{
-    AccountState, Address, HashedRecord, Record, Sequence, SignedTransfer, TransferId,
+    AccountState, Address, HashedRecord, KeyChange, Record, Sequence, SignedTransfer, TransferId,
     ValidatorIndex, Vote, codec,
 };
 use quorumpay_service::Clock;
@@ -64,6 +64,8 @@ pub enum Event {
     Byzantine(Vec<ValidatorIndex>),
     /// An honest validator's state after the run.
     FinalState { validator: ValidatorIndex, summary: LedgerSummary },
+    /// Those that the shard knows after the run.
+    KeyChanges(Vec<KeyChange>),
 }
 
 /// Appends the entries of a history file to `entries`.

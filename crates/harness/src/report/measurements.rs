@@ -109,6 +109,8 @@ pub struct SecondMeasurements {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EquivocationCounts {
     pub slots: u64,
+    /// Slots with a vote request that a validator shed, and that the attacker then resent.
+    pub shed: u64,
     /// Slots at which at least a quorum of validators accepted one of the transfers.
     pub locked_at_quorum: u64,
     pub certified_once: u64,
@@ -196,6 +198,7 @@ impl Measurements {
         self.connections.clients += other.connections.clients;
         self.connections.min_open += other.connections.min_open;
         self.equivocation.slots += other.equivocation.slots;
+        self.equivocation.shed += other.equivocation.shed;
         self.equivocation.locked_at_quorum += other.equivocation.locked_at_quorum;
         self.equivocation.certified_once += other.equivocation.certified_once;
         self.equivocation.certified_twice += other.equivocation.certified_twice;

@@ -99,12 +99,12 @@ impl Report {
                 lines.push(("shed at first", text));
             }
         }
-        let EquivocationCounts { slots, locked_at_quorum, certified_once, certified_twice } =
+        let EquivocationCounts { slots, shed, locked_at_quorum, certified_once, certified_twice } =
             self.equivocation;
         if slots > 0 {
             let text = format!(
-                "{slots} slots, {locked_at_quorum} locked at a quorum, {certified_once} certified \
-                 once, {certified_twice} certified twice"
+                "{slots} slots, {shed} shed at first, {locked_at_quorum} locked at a quorum, \
+                 {certified_once} certified once, {certified_twice} certified twice"
             );
             lines.push(("equivocation", text));
         }

@@ -7,13 +7,13 @@
 //!
 //! Every task ends with the drain. A transfer that has left the generator by then goes to the worker, which
 //! makes it final. So the ledger is exact. A payment with an expiry time may be revoked, so its wallet continues
-//! until it has a result.
+//! until it has a result, or until the thread has closed no slot for [`SETTLEMENT_TIMEOUT`].
 
 mod emulation;
 mod sdk;
 mod session;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, pin::pin, sync::Arc};
 
 use anyhow::{Context, Result};
 use futures::{FutureExt, future::BoxFuture};
@@ -109,6 +109,8 @@ pub enum WalletResult {
     },
     /// The drain has ended, and no transfer has left the generator.
     Expired,
+    /// A wallet with an expiry time has no result, and may have sent its transfer or revoked its slot.
+    Stalled,
     Failed(WalletError),
 }
 
@@ -125,6 +127,8 @@ pub struct Wallets {
     /// A delivery has no result.
     tasks: JoinSet<Option<(Job, WalletResult)>>,
     deadline: Instant,
+    /// That of the payments with an expiry time.
+    settlement_deadline: Arc<Mutex<Instant>>,
 }
 
 impl Wallets {
@@ -159,7 +163,13 @@ impl Wallets {
             })
         });
         let deadline = Instant::from(plan.start + plan.get_drain_end());
-        Self { sources: sources.collect(), tasks: JoinSet::new(), deadline }
+        let settlement_deadline = Arc::new(Mutex::new(deadline + SETTLEMENT_TIMEOUT));
+        Self { sources: sources.collect(), tasks: JoinSet::new(), deadline, settlement_deadline }
+    }
+
+    /// Takes note that a slot has been closed now.
+    pub fn extend_settlement_deadline(&self) {
+        *self.settlement_deadline.lock() = self.deadline.max(Instant::now()) + SETTLEMENT_TIMEOUT;
     }
 
     pub fn get_task_count(&self) -> usize {
@@ -208,7 +218,7 @@ impl Wallets {
     ) {
         let deadline = self.deadline;
         let expires_in = session.get_plan().workload.traffic[session.arrival.source].expires_in;
-        let result_deadline = expires_in.map_or(deadline, |_| deadline + SETTLEMENT_TIMEOUT);
+        let settlement_deadline = expires_in.map(|_| self.settlement_deadline.clone());
         self.tasks.spawn(async move {
             let Some(_permit) = run_until(deadline, session.acquire_permit()).await else {
                 return Some((build_job(&session, Task::Payment(payment)), WalletResult::Expired));
@@ -224,10 +234,13 @@ impl Wallets {
                 emulation::recover_payment(&mut session, slot, failed).boxed().await;
                 WalletResult::Prepared
             };
-            let result = match run_until(result_deadline, pay).await {
-                Some(result) => result,
-                None if session.has_sent_transfer => WalletResult::Prepared,
-                None => WalletResult::Expired,
+            let result = match settlement_deadline {
+                Some(deadline) => run_until_stalled(&deadline, pay).await,
+                None => match run_until(deadline, pay).await {
+                    Some(result) => result,
+                    None if session.has_sent_transfer => WalletResult::Prepared,
+                    None => WalletResult::Expired,
+                },
             };
             Some((build_job(&session, Task::Payment(payment)), result))
         });
@@ -284,6 +297,23 @@ async fn run_until<T>(deadline: Instant, future: impl Future<Output = T>) -> Opt
     }
 }
 
+/// Runs `payment` until `deadline`, which may move meanwhile.
+async fn run_until_stalled(
+    deadline: &Mutex<Instant>,
+    payment: impl Future<Output = WalletResult>,
+) -> WalletResult {
+    let mut payment = pin!(payment);
+    loop {
+        let time = *deadline.lock();
+        if time <= Instant::now() {
+            return WalletResult::Stalled;
+        }
+        if let Some(result) = run_until(time, &mut payment).await {
+            return result;
+        }
+    }
+}
+
 fn build_job(session: &Session, task: Task) -> Job {
     let expiry_result =
         if session.is_shed { ArrivalResult::Shed } else { ArrivalResult::Unfinished };
@@ -294,4 +324,46 @@ fn build_job(session: &Session, task: Task) -> Job {
 fn draw_reopening(plan: &Plan, arrival: &Arrival) -> bool {
     Random::seed_from_u64(plan.traffic_seed ^ arrival.time.as_nanos() as u64)
         .random_bool(plan.workload.traffic[arrival.source].reopen_ratio)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use quorumpay_protocol::{Amount, Memo, Output, SignedTransfer};
+
+    use super::*;
+    use crate::generator::{outputs::build_transfer, tests::create_plan};
+
+    /// No validator answers, so the wallet gets no result.
+    #[tokio::test(start_paused = true)]
+    async fn expiring_payment_stays_with_its_wallet_while_other_slots_close() {
+        let plan = Arc::new(create_plan(
+            "{ name = 'checkout', kind = 'payment', rate = 1, client = 'sdk', interface = 'direct', expires_in_s = 9 }",
+        ));
+        let limits = WalletLimits::new(&plan).unwrap();
+        let mut wallets = Wallets::connect(&plan, &limits, |_| vec![(0, None)]);
+        let output = Output {
+            recipient: plan.accounts.get_address(1),
+            amount: Amount(1),
+            memo: Memo::default(),
+        };
+        let slot = plan.sender_states.get_next_slot(0);
+        let transfer = build_transfer(slot, [output].into(), &mut Random::seed_from_u64(0));
+        let payment = Box::new(Payment {
+            signed: SignedTransfer { transfer, signature: [0; 64] },
+            sender: Some(0),
+            recipients: [1].into(),
+            remaining_count: 0,
+            recipient_key: None,
+            notify_spendable: false,
+        });
+        wallets.start_sdk_payment(Arrival { source: 0, time: Duration::ZERO, sender: 0 }, payment);
+        let closing_time = wallets.deadline + SETTLEMENT_TIMEOUT / 2;
+        sleep_until(closing_time).await;
+        wallets.extend_settlement_deadline();
+        let results = wallets.receive_results().await.unwrap();
+        assert!(matches!(results[..], [(_, WalletResult::Stalled)]));
+        assert!(Instant::now() >= closing_time + SETTLEMENT_TIMEOUT);
+    }
 }

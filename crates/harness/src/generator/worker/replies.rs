@@ -6,7 +6,7 @@ use anyhow::Result;
 use quorumpay_client::{CertifiedTransfer, Completion, Failure, Outcome, Reply};
 use quorumpay_protocol::{CONFIRMATION_FLAG, Certificate, HashedRecord};
 
-use super::Worker;
+use super::{SETTLEMENT_TIMEOUT, Worker};
 use crate::{
     generator::{
         job::{Job, Task},
@@ -110,11 +110,20 @@ impl Worker<'_> {
                         false => ArrivalResult::Expired { is_cancelled: is_signed },
                     };
                     self.recorder.record_result(&arrival, result, now);
+                    self.wallets.extend_settlement_deadline();
                     self.release_sender(arrival.sender, now);
                     self.wallets.start_delivery(delivery);
                 }
                 // The sender stays busy, so the arrivals that wait for it end as unfinished.
                 WalletResult::Expired => self.record_expired(&job, now),
+                WalletResult::Stalled => {
+                    self.record_expired(&job, now);
+                    self.recorder.measurements.add_violation(format!(
+                        "the expiring payment of account {} has no result after the drain, and no slot \
+                         has been closed for {SETTLEMENT_TIMEOUT:?}",
+                        arrival.sender
+                    ));
+                }
                 WalletResult::Failed(error) => {
                     self.record_expired(&job, now);
                     self.recorder.measurements.add_violation(format!(
@@ -204,6 +213,7 @@ impl Worker<'_> {
         let mut is_sender_busy = false;
         let is_expired = now > self.plan.get_drain_end();
         if is_expired {
+            self.wallets.extend_settlement_deadline();
             self.record_expired(&job, now);
         } else if payment.remaining_count == 0 {
             self.recorder.record_result(&arrival, ArrivalResult::Completed, now);
