@@ -145,6 +145,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Deterministic simulation](simulation.md)
 - [The simulated operator responds to a damaged lock](simulated-operator-and-damaged-locks.md)
+- [Checks that had become less strict than their promises](restored-checks.md)
 - [One testkit](testkit.md)
 - [Fuzzing](fuzzing.md)
 - [Fault injection on one machine](fault-injection.md)

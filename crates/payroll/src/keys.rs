@@ -356,4 +356,11 @@ mod tests {
             assert_eq!(run.unwrap().rows, legacy_rows[..row_count]);
         }
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: a hash hides an unusual spelling")]
+    fn known_issue_unusual_spelling_of_an_earlier_release() {
+        let run = collect_run(&[build_earlier_payment("m\u{200b}a\u{200b}y")], "may");
+        assert_eq!(run.rows.len(), 1, "known issue: a hash hides an unusual spelling");
+    }
 }

@@ -164,11 +164,24 @@ threading.Thread(target=pay_orders, daemon=True).start()
     assert run_script(CALLBACK_SCRIPT + script, devnet, key, tmp_path) == ["True"]
 
 
+KNOWN_ISSUE_CALLBACK_THREAD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a callback's thread does not delay the exit"
+)
+
+
 @pytest.mark.parametrize(
     "continuation",
     [
         "pay_order('a', results.put); results.get(); start_timer(run_second_job)",
+        pytest.param(
+            "pay_order('a', lambda _: results.put(start_timer(run_second_job))); results.get()",
+            marks=KNOWN_ISSUE_CALLBACK_THREAD,
+        ),
         "pay_order('a', results.put); results.get(); enqueue_second(); start_timer(await_second)",
+        pytest.param(
+            "pay_order('a', run_second_job_in_callback); results.get()",
+            marks=KNOWN_ISSUE_CALLBACK_THREAD,
+        ),
     ],
 )
 def test_exit_waits_for_the_callbacks_of_a_later_thread(devnet, key, tmp_path, continuation):
@@ -186,6 +199,10 @@ def await_second():
     print(results.get())
 def run_second_job():
     enqueue_second()
+    await_second()
+def run_second_job_in_callback(_):
+    results.put(enqueue_second())
+    first_job.join()
     await_second()
 def start_timer(function):
     threading.Timer(0, lambda: first_job.join() or function()).start()
@@ -219,3 +236,18 @@ first_job = threading.Thread(target=run_first_job)
 first_job.start()
 """
     assert run_script(CALLBACK_SCRIPT + script, devnet, key, tmp_path) == ["True"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python 3.12.1 starts no thread then")
+def test_known_issue_callback_runs_on_the_event_loop_during_shutdown(devnet, key, tmp_path):
+    script = """
+def refuse_thread(_):
+    raise RuntimeError("can't create new thread at interpreter shutdown")
+def run_worker():
+    threading.main_thread().join()
+    threading.Thread.start = refuse_thread
+    print(pool.submit(threading.get_ident).result() == threading.get_ident())
+pool = qp._runtime.get_runtime().callback_pool
+threading.Thread(target=run_worker).start()
+"""
+    assert run_script(CALLBACK_SCRIPT + script, devnet, key, tmp_path) == ["False"]

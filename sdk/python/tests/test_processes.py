@@ -88,6 +88,24 @@ threading.Thread(target=qp.SqliteStore, args=[path]).start()
 is_inside.wait()
 run_in_child(lambda: print(is_inside.is_set()))
 """
+C_FORK_SCRIPT = """
+import ctypes, sqlite3, threading
+is_inside, is_forking, connect = threading.Event(), threading.Event(), sqlite3.connect
+def connect_slowly(*arguments, **options):
+    is_inside.set()
+    is_forking.wait()
+    is_inside.clear()
+    return connect(*arguments, **options)
+sqlite3.connect, fork = connect_slowly, ctypes.PyDLL(None).fork
+# The other thread continues before the fork only if this one blocks.
+sys.setswitchinterval(1000)
+threading.Thread(target=qp.SqliteStore, args=[path]).start()
+is_inside.wait()
+is_forking.set()
+if fork() == 0:
+    os._exit(is_inside.is_set())
+print(os.waitstatus_to_exitcode(os.wait()[1]))
+"""
 NONCE_SCRIPT = """
 def print_nonce():
     outputs = [qp.Output(key.public_key, 1)]
@@ -123,6 +141,11 @@ def test_child_reopens_a_store_after_its_parent_has_ended(devnet, key, tmp_path,
 
 def test_fork_waits_for_calls_into_sqlite(devnet, key, tmp_path):
     assert run_script(CONCURRENT_FORK_SCRIPT, devnet, key, tmp_path) == ["False"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it runs none of Python's hooks")
+def test_known_issue_fork_from_c_interrupts_a_call_into_sqlite(devnet, key, tmp_path):
+    assert run_script(C_FORK_SCRIPT, devnet, key, tmp_path) == ["0"]
 
 
 def test_children_draw_distinct_nonces(devnet, key, tmp_path):

@@ -148,7 +148,7 @@ async fn ingress_serves_its_clients_while_batchers_pause_die_and_return() {
     for batcher in 0..2 {
         assert!(cluster.fetch_metric(batcher, ADMITTED_METRIC).await > 0.0);
     }
-    cluster.get_gateway(0).set_paused(true).unwrap();
+    cluster.get_gateway(0).pause_and_wait().unwrap();
     cluster.pay_from_all_senders(1).await;
     cluster.get_gateway(1).kill().await.unwrap();
     cluster.pay_from_all_senders(2).await;

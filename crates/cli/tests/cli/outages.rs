@@ -109,7 +109,7 @@ async fn rolled_back_validator_recovers_and_accepts_no_conflict_with_a_forgotten
 #[tokio::test]
 async fn credit_is_spent_although_one_of_the_only_quorum_has_missed_it() {
     let test = TestCluster::start(&[100]).await;
-    test.get_relay(3).set_paused(true).unwrap();
+    test.get_relay(3).pause_and_wait().unwrap();
     let credit = test.keys.sign_transfer(0, 0, &[(1, 60)]);
     for validator in 0..3 {
         assert!(test.apply_transfer(validator, &credit).await.get_applied_id().is_some());

@@ -190,3 +190,19 @@ fn replaced_file_keeps_its_acl_and_inherits_none() {
         assert_eq!(read_acl(), expected, "{attribute}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: an interrupted copy leaves a partial file")]
+fn known_issue_interrupted_copy_leaves_a_partial_file() {
+    let shell = create_validator_keys();
+    shell.write_file("output", "previous");
+    // No rename can replace a descriptor, and without `TMPDIR` the copy is the first write.
+    let describe = shell.build_command(&format!("{DESCRIBE_COMMAND} /dev/fd/0"));
+    let mut command = Command::new("prlimit");
+    command.args(["--fsize=20", "--core=0"]).arg(describe.get_program()).args(describe.get_args());
+    command.current_dir(shell.get_path("")).env("TMPDIR", shell.get_path("absent"));
+    command.stdin(fs::File::open(shell.get_path("output")).unwrap());
+    assert!(!command.output().unwrap().status.success());
+    let actual = shell.read_file("output");
+    assert_eq!(actual, "previous", "known issue: an interrupted copy leaves a partial file");
+}

@@ -345,3 +345,14 @@ fn resumed_row_is_reported_as_paid_although_the_new_rows_lack_funds() {
     shell.expect_error(1, &prepare_payroll(&shell, &rows, options));
     assert_eq!(read_row_statuses(&shell), ["paid", "unpaid"]);
 }
+
+/// The wallet receives the same input from a weekly payroll with the week in its memos.
+#[test]
+#[should_panic(expected = "known issue: another run id with other memos is paid again")]
+fn known_issue_payroll_with_another_run_id_and_other_memos() {
+    let (shell, ana, _) = start_firm();
+    shell.run_command(&prepare_payroll(&shell, &[(&ana, "100,Mai 2027")], "may"));
+    let command = prepare_payroll(&shell, &[(&ana, "100,05/01/27")], "2027-05");
+    let status = shell.build_command(&command).output().unwrap().status;
+    assert!(!status.success(), "known issue: another run id with other memos is paid again");
+}

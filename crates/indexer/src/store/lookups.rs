@@ -146,6 +146,7 @@ impl HistoryStore {
 
 #[cfg(test)]
 mod tests {
+    use metrics_exporter_prometheus::PrometheusBuilder;
     use quorumpay_protocol::testing::TestNetwork;
 
     use super::*;
@@ -170,5 +171,31 @@ mod tests {
         }
         assert_eq!(store.read_certificate(&retained).unwrap().transfer.count_outputs(), 2);
         assert_eq!(store.read_received_payments(&retained).unwrap().len(), 1);
+    }
+
+    /// On a slow disk, each additional read delays the refusal.
+    #[test]
+    #[should_panic(expected = "known issue: a stranger's lookup reads more for a stored id")]
+    fn known_issue_reads_of_a_refused_lookup_depend_on_whether_the_id_exists() {
+        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
+        let store = open_network_store(directory.path(), *keys.network.get_id());
+        let record = keys.certify_batch(&[keys.sign_transfer(0, 0, &[(1, 1)])]);
+        let stored_id = record.transfers[0].compute_id(keys.network.get_id());
+        let records = vec![record.verify(&keys.network).unwrap()];
+        store.commit_records(records, RecordOrigin::Source).unwrap();
+        let [recipient, stranger] = [1, 2].map(|index| Some(TestNetwork::derive_address(index)));
+        assert!(store.find_transfer_by_id(&stored_id, recipient).unwrap().is_some());
+        let [stored_reads, unknown_reads] = [stored_id, TransferId([7; 32])].map(|id| {
+            let recorder = PrometheusBuilder::new().build_recorder();
+            let find_transfer = || store.find_transfer_by_id(&id, stranger).unwrap();
+            assert!(metrics::with_local_recorder(&recorder, find_transfer).is_none());
+            let text = recorder.handle().render();
+            let mut lines = text.lines().map(String::from);
+            lines.find(|line| line.starts_with("quorumpay_indexer_read_bytes_total"))
+        });
+        assert_eq!(
+            stored_reads, unknown_reads,
+            "known issue: a stranger's lookup reads more for a stored id"
+        );
     }
 }

@@ -139,3 +139,18 @@ async fn acknowledgment_states_whether_the_indexer_has_accounts() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an expired id gets 404")]
+async fn known_issue_expired_id_is_not_told_from_an_unknown_one() {
+    let mut fixture = Fixture::start();
+    let signed = fixture.keys.sign_transfer(1, 0, &[(MERCHANT, 1)]);
+    let path =
+        format!("/v1/transfers/{}", signed.transfer.compute_id(fixture.keys.network.get_id()));
+    fixture.publish_entries(0, [fixture.certify_batch(&[signed])]).await;
+    assert_eq!(reqwest::get(fixture.get_url(&path)).await.unwrap().status(), 200);
+    fixture.expire_payments().await;
+    let status = reqwest::get(fixture.get_url(&path)).await.unwrap().status().as_u16();
+    assert!(matches!(status, 404 | 410));
+    assert_eq!(status, 410, "known issue: an expired id gets 404");
+}

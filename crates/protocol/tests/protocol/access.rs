@@ -76,3 +76,21 @@ fn delegation_for_more_than_366_days_and_the_clock_offset_is_refused() {
         assert_eq!(delegation.check_access(committee, &[7; 32], NOW).is_ok(), is_accepted);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a certificate confirms a guess of another transfer")]
+fn known_issue_certificate_confirms_a_guess_of_another_transfer() {
+    let keys = TestNetwork::new(4, &[100; 3]);
+    let batch = [0, 1].map(|sender| keys.sign_transfer(sender, 0, &[(2, 42)]));
+    let record = keys.certify_batch(&batch).compute_hashes(keys.network.get_id()).unwrap();
+    let certificate = quorumpay_protocol::codec::encode(&record.extract_certificate(0).unwrap());
+    let confirmed_amount = (1..100).find(|amount| {
+        let guess =
+            keys.sign_transfer(1, 0, &[(2, *amount)]).transfer.compute_id(keys.network.get_id());
+        certificate.windows(32).any(|bytes| bytes == guess.0)
+    });
+    assert_eq!(
+        confirmed_amount, None,
+        "known issue: a certificate confirms a guess of another transfer"
+    );
+}

@@ -3,8 +3,8 @@
 use std::{ops::Range, time::Duration};
 
 use quorumpay_protocol::{
-    Amount, ValidatorIndex,
-    expiry::{ExpiryBatch, ExpiryRequest},
+    Amount, EquivocationProof, ValidatorIndex,
+    expiry::{ExpiryBatch, ExpiryRequest, Reinstatement, Suspension},
     message::{Request, Response},
     testing::TestNetwork,
 };
@@ -141,6 +141,29 @@ fn final_transfer_is_completed_beside_a_suspension_and_a_silent_voter() {
     cluster.stop_validator(3);
     cluster.wait_until_applied(40 * SECOND, 0..3, 1);
     assert_eq!(cluster.read_account(0, 2).credit_count, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: relays reinstate no transfer of an equivocator")]
+fn known_issue_suspension_blocks_the_quorum_lock_of_an_equivocator() {
+    let mut cluster = Cluster::start(4);
+    let [transfer, conflict] =
+        [1, 2].map(|amount| cluster.test.sign_transfer(0, 0, &[(2, amount)]));
+    let suspension = cluster.test.sign_suspension(0, 0);
+    let ExpiryRequest::Suspension(Suspension { signature, .. }) = suspension else {
+        unreachable!()
+    };
+    let request = Reinstatement { transfer: transfer.clone(), suspension_signature: signature };
+    cluster.stop_validator(3);
+    store_requests(&mut cluster, 0..3, &[ExpiryRequest::Reinstatement(request)]);
+    for index in 0..3 {
+        let proof = EquivocationProof([transfer.clone(), conflict.clone()]);
+        cluster.send_request(index, Role::Delegate, Request::SubmitProofs(vec![proof]));
+        assert_eq!(cluster.get_status(index).proof_count, 1);
+    }
+    cluster.run_for(60 * SECOND);
+    let applied_count = cluster.get_status(0).applied_count;
+    assert_eq!(applied_count, 1, "known issue: relays reinstate no transfer of an equivocator");
 }
 
 #[test]

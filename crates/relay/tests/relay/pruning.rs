@@ -758,3 +758,26 @@ fn abandoned_download_is_removed_without_another_request() {
         assert_eq!(names.contains_key("checkpoint.0.tmp"), is_kept);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: an explicit limit deletes the only certificate")]
+fn known_issue_explicit_limit_deletes_the_only_copies_of_a_certificate() {
+    let mut cluster = start_cluster(4, ACCOUNT_COUNT);
+    let transfers = [cluster.test.sign_transfer(1, 0, &[(2, 1)])];
+    cluster.apply_records(0..4, &[cluster.test.certify_batch(&transfers)]);
+    let has_certificate = |cluster: &mut Cluster| {
+        (0..4).any(|index| {
+            let lookup = Request::GetCertificate(SlotQuery::from(&transfers[0]));
+            matches!(
+                cluster.send_request(index, Role::Public, lookup),
+                Response::Certificate(Some(_))
+            )
+        })
+    };
+    assert!(has_certificate(&mut cluster));
+    add_checkpoints(&mut cluster, 0..4, 2);
+    assert!(
+        has_certificate(&mut cluster),
+        "known issue: an explicit limit deletes the only certificate"
+    );
+}

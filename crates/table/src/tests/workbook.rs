@@ -406,3 +406,11 @@ fn amount_that_is_displayed_as_negative_is_an_error() {
         assert_eq!(display(code).unwrap(), Amount(250_000_000), "{code}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a concealed amount is paid")]
+fn known_issue_amount_in_the_color_of_its_background() {
+    let runs = "<r><t>42</t></r><r><rPr><color rgb='FFFFFFFF'/></rPr><t>00</t></r>";
+    let result = parse_sheet(&format!("$A|<c t='inlineStr'><is>{runs}</is></c>"));
+    assert!(result.is_err(), "known issue: a concealed amount is paid");
+}

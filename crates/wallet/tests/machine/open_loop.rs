@@ -21,6 +21,8 @@ enum Caller {
     WithTimeout,
     /// It also prepares a payment to another recipient.
     Preparing,
+    /// It has no deadline, and cancels its payment if that is unfinished after [`LIFETIME`].
+    Cancelling,
 }
 
 /// Runs 50 callers per second. The outage starts with the action at `outage_index`.
@@ -32,7 +34,8 @@ fn run_callers(caller: Caller, has_number: bool, has_new_recipients: bool, outag
     }
     let (mut in_flight, mut action_count, mut outage_end) = (None, 0, None);
     let (mut measured, mut paid, mut request_count) = (BTreeSet::new(), BTreeSet::new(), 0);
-    for index in 0.. {
+    let mut unpaid = BTreeSet::new();
+    for index in 0usize.. {
         model.now += ARRIVAL_INTERVAL;
         let now = model.now;
         let start = outage_end.map_or(Duration::MAX - OUTAGE, |end| end + RECOVERY_TIME);
@@ -52,6 +55,13 @@ fn run_callers(caller: Caller, has_number: bool, has_new_recipients: bool, outag
         if caller == Caller::Expiring {
             let request = PaymentRequest { payment, expires_at: Some(now + LIFETIME) };
             machine.enqueue_requests(&[request]).unwrap();
+        } else if caller == Caller::Cancelling {
+            machine.enqueue(&[payment]).unwrap();
+            let due_index = index.checked_sub(LIFETIME.div_duration_f64(ARRIVAL_INTERVAL) as usize);
+            let due_key = due_index.map(|index| build_payment(&index.to_string(), 1).key);
+            if let Some(key) = due_key.filter(|key| !paid.contains(key)) {
+                machine.prepare_cancellation(&[key]).unwrap();
+            }
         } else {
             machine.enqueue_with_deadline(&payment, now + LIFETIME).unwrap();
         }
@@ -63,16 +73,27 @@ fn run_callers(caller: Caller, has_number: bool, has_new_recipients: bool, outag
             machine.handle_result(now, result);
         }
         let effects = machine.poll(now).unwrap();
-        paid.extend(effects.results.into_iter().filter(|each| each.1.is_ok()).map(|each| each.0));
+        for (key, result) in effects.results {
+            if result.is_ok() { &mut paid } else { &mut unpaid }.insert(key);
+        }
         if let Some(action) = effects.action {
             outage_end = outage_end.or((action_count == outage_index).then_some(now + OUTAGE));
             (in_flight, action_count) = (Some((action, now + ROUND_TRIP)), action_count + 1);
         }
     }
-    assert_eq!((measured.len(), measured.difference(&paid).count()), (50, 0), "{case}");
+    assert_eq!(measured.len(), 50, "{case}");
+    assert_eq!(
+        measured.difference(&paid).count(),
+        0,
+        "{case}: payments after the outage are unpaid"
+    );
     assert!(machine.get_progress().answered_query_count >= request_count, "{case}");
     let memos = BTreeSet::from_iter(model.get_paid_memos());
     assert!(paid.iter().all(|key| memos.contains(key.as_str())), "{case}");
+    if matches!(caller, Caller::Expiring | Caller::Cancelling) {
+        assert!(!unpaid.is_empty(), "{case}");
+        assert!(!unpaid.iter().any(|key| memos.contains(key.as_str())), "{case}");
+    }
 }
 
 /// Starts an outage at each request of a transfer, for an owner and for a numbered device.
@@ -100,6 +121,12 @@ fn payments_with_timeouts_resume_after_an_outage() {
 #[test]
 fn payments_with_timeouts_to_new_recipients_resume_after_an_outage() {
     run_outages(Caller::WithTimeout, true);
+}
+
+#[test]
+#[should_panic(expected = "payments after the outage are unpaid")]
+fn known_issue_payments_that_their_callers_cancel_never_resume() {
+    [false, true].into_iter().for_each(|is_new| run_outages(Caller::Cancelling, is_new));
 }
 
 #[test]

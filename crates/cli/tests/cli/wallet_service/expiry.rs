@@ -27,7 +27,7 @@ async fn signed_payment_ends_as_paid_or_as_never_paid_across_a_crash() {
         let gateway_ids = [0, 1].map(ProcessId::gateway);
         let paused_ids = if round % 2 == 1 { gateway_ids.as_slice() } else { &[] };
         for id in paused_ids {
-            service.network.cluster.get_process(*id).set_paused(true).unwrap();
+            service.network.cluster.get_process(*id).pause_and_wait().unwrap();
         }
         for account in &accounts {
             let request = service.build_payment(account, &key, "1");

@@ -5,6 +5,7 @@ mod backlogs;
 mod database;
 mod expiry;
 mod faults;
+mod open_loop;
 mod postgres;
 mod rollback;
 mod startup;

@@ -163,4 +163,12 @@ mod tests {
     fn export_fills_a_gap_of_version_3_for_a_recipient_without_expired_credits() {
         assert_eq!(backfill_old_gap(2), [vec![0], vec![]]);
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: a missing transfer counts as expired")]
+    fn known_issue_gap_of_version_3_stays_for_a_recipient_with_expired_credits() {
+        let [sequences, _] = backfill_old_gap(1);
+        assert!(!sequences.contains(&1));
+        assert_eq!(sequences, [0], "known issue: a missing transfer counts as expired");
+    }
 }
