@@ -24,7 +24,8 @@ const CACHED_ENTRIES_PER_PAYMENT: usize = 16;
 /// An entry of the state that is the service's own. The wallet numbers its keys from 0.
 const ROLLBACK_TAG: u8 = u8::MAX;
 /// Another such entry, which exists from the account's creation until it accepts that transfers are missing.
-/// An account of release 0.5.0 lacks it, because that release did not record such an acceptance.
+/// An account of release 0.5.0 lacks it, because that release did not record such an acceptance. It has the next
+/// sequence and the number of missing transfers at the last commit, which reveal one of that release.
 const TRACKED_HISTORY_TAG: u8 = u8::MAX - 2;
 /// Followed by the key of a payment whose cancellation the wallet may have forgotten. Large commits use the tag above.
 const CANCELLATION_TAG: u8 = u8::MAX - 1;
@@ -126,8 +127,22 @@ impl StoreView {
     }
 
     pub fn set_tracked_history(&mut self, is_tracked: bool) -> Result<(), WalletError> {
-        let entry = (vec![TRACKED_HISTORY_TAG], is_tracked.then(Vec::new));
+        let entry = (vec![TRACKED_HISTORY_TAG], is_tracked.then(|| codec::encode(&(0_u64, 0_u64))));
         Ok(self.commit_batch(&WriteBatch::from([entry]))?)
+    }
+
+    /// Must precede each commit.
+    pub fn record_history(&self, next_sequence: u64, missing_transfer_count: u64) {
+        if let Some(value) = self.0.lock().state.get_mut(&TRACKED_HISTORY_TAG) {
+            *value = codec::encode(&(next_sequence, missing_transfer_count));
+        }
+    }
+
+    /// Stops tracking the history if an instance of release 0.5.0 has changed it, because that may have
+    /// accepted missing transfers.
+    pub fn check_history(&self, next_sequence: u64, missing_transfer_count: u64) {
+        let expected = codec::encode(&(next_sequence, missing_transfer_count));
+        self.0.lock().state.retain(|tag, value| *tag != TRACKED_HISTORY_TAG || *value == expected);
     }
 
     /// Keeps the cancellation of `key` for the time when the wallet queues that payment again.
@@ -203,6 +218,21 @@ mod tests {
         for expected in [true, false] {
             view.set_tracked_history(expected).unwrap();
             assert_eq!(is_tracked(&view), expected);
+        }
+    }
+
+    #[test]
+    fn history_that_release_0_5_has_changed_is_not_tracked() {
+        for (stored, opened, expected) in
+            [((5, 2), (5, 2), true), ((5, 2), (5, 0), false), ((3, 0), (5, 0), false)]
+        {
+            let mut view = StoreView::default();
+            view.set_tracked_history(true).unwrap();
+            view.record_history(stored.0, stored.1);
+            let view = StoreView::decode_state(&view.encode_state()).unwrap();
+            view.check_history(opened.0, opened.1);
+            view.record_history(opened.0, opened.1);
+            assert_eq!(view.has_tracked_history(), expected, "{stored:?}, then {opened:?}");
         }
     }
 }

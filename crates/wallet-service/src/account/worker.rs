@@ -133,6 +133,7 @@ impl<'a> Worker<'a> {
             }
             machine => machine?,
         };
+        view.check_history(record.next_sequence, machine.get_progress().missing_transfer_count);
         let (network_id, address) = (*accounts.network.get_id(), machine.get_address());
         let mut worker = Self {
             accounts,
@@ -370,6 +371,7 @@ impl<'a> Worker<'a> {
         let was_active = self.record.is_active;
         self.record.version += 1;
         (self.record.next_sequence, self.record.is_active) = (progress.next_sequence.0, is_active);
+        self.view.record_history(progress.next_sequence.0, progress.missing_transfer_count);
         let account = AccountRecord { state: self.view.encode_state(), ..self.record.clone() };
         let (entries, rollback_id) = (entries.unwrap_or_default(), self.view.get_rollback().id);
         let commit = AccountCommit { account, was_active, rollback_id, entries, payments, votes };
