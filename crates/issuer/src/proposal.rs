@@ -238,11 +238,11 @@ impl Proposal {
             let oldest_number = old.keeps_seizures_from.unwrap_or(old.number);
             let ends_seizures =
                 self.discard != Discard::All && !config.keeps_seizures_of(oldest_number);
-            // Another configuration has ended that seizure since the draft, so its owner may have paid.
-            let mut bounds = config.history.iter().flat_map(|history| &history.bounds);
-            let has_ended_bound =
-                bounds.any(|(address, _)| table.get_seizure_bound(address).is_none());
-            if config.number < old.number || ends_seizures || has_ended_bound {
+            // Another configuration has discarded the seizures since the draft, so the owners may have paid, and the
+            // history's bounds and ended seizures are outdated.
+            let has_outdated_history =
+                config.history.is_some() && oldest_number > config.number.saturating_sub(2);
+            if config.number < old.number || ends_seizures || has_outdated_history {
                 return Err(Error::OutdatedConfig);
             }
         }
@@ -346,6 +346,30 @@ mod tests {
             assert_eq!(table.get_orders().count_orders(), 60_000, "{discard:?}");
         }
         assert_eq!(table.iter_entries(0).count(), 1);
+    }
+
+    #[test]
+    fn draft_that_discards_all_is_outdated_only_by_another_such_configuration() {
+        let test = TestNetwork::new(4, &[1]);
+        let seizure = TestNetwork::build_order_list(1, OrderState::Seized, [0]);
+        for (other, is_outdated) in [
+            (test.sign_keeping_config(2, Some(1), Vec::new()), false),
+            (test.sign_issuer_config(3, Vec::new()), true),
+        ] {
+            let mut table = NetworkEntryTable::default();
+            table.adopt_entry(&test.network, &test.sign_issuer_config(1, Vec::new())).unwrap();
+            let IssuerConfig { freezing, seizing, .. } =
+                table.get_orders().get_config().unwrap().1.clone();
+            let (discard, kept_lists) = (Discard::All, vec![seizure.clone()]);
+            let terms =
+                ConfigTerms { freezing, seizing, treasuries: Vec::new(), discard, kept_lists };
+            let draft = Proposal::draft_config(&test.network, &table, terms).unwrap();
+            let [NetworkEntry::IssuerConfig(signed)] = &draft.entries[..] else {
+                panic!("{draft:?}")
+            };
+            table.adopt_entry(&test.network, &other).unwrap();
+            assert_eq!(draft.check_baseline(&table, &signed.config).is_err(), is_outdated);
+        }
     }
 
     #[test]

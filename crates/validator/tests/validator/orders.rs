@@ -18,7 +18,10 @@ use quorumpay_protocol::{
 };
 use quorumpay_testkit::Role;
 
-use crate::support::{BALANCE, Cluster, build_vote_request};
+use crate::{
+    payments::recover_with_conflicts,
+    support::{BALANCE, Cluster, build_vote_request},
+};
 
 const FROZEN: [RefusalReason; 1] = [RefusalReason::Frozen];
 
@@ -459,6 +462,35 @@ fn known_issue_abstention_before_a_seizure_withholds_the_whole_balance() {
         stranded,
         Amount(BALANCE - 7),
         "known issue: an abstention before the seizure withholds the whole balance"
+    );
+}
+
+#[test]
+fn abstention_is_not_bounded_by_its_two_transfers() {
+    let (mut cluster, config) = start_cluster();
+    // With the faulty validator, the largest one has a certificate.
+    let [certified, conflicts @ ..] = [9, 1, 2].map(|amount| cluster.sign_transfer(0, amount));
+    cluster.collect_votes(&[0, 1], &certified);
+    for subject in [0, 1] {
+        recover_with_conflicts(&mut cluster, subject, &conflicts, true);
+    }
+    cluster.submit_order(&config, 1, Seized);
+    let acknowledgments = [0, 1, 2].map(|index| cluster.fetch_acknowledgment(index));
+    let stranded = cluster.verify_seizure(&acknowledgments).unwrap();
+    assert!(stranded <= Amount(BALANCE - 9), "stranded is {stranded}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a configuration ends a freeze that follows its draft")]
+fn known_issue_configuration_ends_a_freeze_that_follows_its_draft() {
+    let (mut cluster, config) = start_cluster();
+    let successor = cluster.test.sign_keeping_config(2, Some(1), Vec::new());
+    cluster.submit_order(&config, 1, Frozen);
+    cluster.submit_entry(&[0, 1, 2], &successor);
+    let refusals = cluster.offer_transfer(0, &cluster.sign_transfer(0, 1));
+    assert_eq!(
+        refusals, FROZEN,
+        "known issue: a configuration ends a freeze that follows its draft"
     );
 }
 

@@ -94,7 +94,7 @@ fn report_locks(
 }
 
 /// Wipes `subject`, to which validator 3 reports `conflicts` before or after the honest reporters.
-fn recover_with_conflicts(
+pub fn recover_with_conflicts(
     cluster: &mut Cluster,
     subject: usize,
     conflicts: &[SignedTransfer],
