@@ -2,6 +2,7 @@
 //! empty mount point is no export.
 
 use anyhow::{Context, Result, ensure};
+use object_store::UpdateVersion;
 use quorumpay_protocol::{ArchivePosition, StoreId, StoreVersion};
 use quorumpay_storage::{Magic, decode_envelope, encode_envelope};
 
@@ -38,7 +39,9 @@ pub async fn initialize_store(config: &Config, is_adoption: bool) -> Result<()> 
         true => watermark.create_adopted_id(load_version(&objects).await.ok().map(|old| old.id)),
         false => StoreId::new(rand::random()),
     };
-    save_version(&objects, &watermark, StoreVersion::new(id)).await
+    let version = StoreVersion::new(id);
+    objects.write_object(VERSION_NAME, encode_envelope(MAGIC, &version)).await?;
+    name_version(&objects, &watermark, version).await
 }
 
 pub(crate) fn locate_watermark(config: &Config) -> StoreWatermark {
@@ -55,11 +58,16 @@ pub(crate) fn check_directory(store: &StoreConfig) -> Result<()> {
 }
 
 pub(crate) async fn load_version(objects: &ObjectStore) -> Result<StoreVersion> {
-    let (bytes, location) = (objects.read_object(VERSION_NAME).await?, objects.get_location());
-    let bytes = bytes.with_context(|| describe_absence(location))?;
+    Ok(load_revision(objects).await?.0)
+}
+
+async fn load_revision(objects: &ObjectStore) -> Result<(StoreVersion, UpdateVersion)> {
+    let (object, location) = (objects.read_revision(VERSION_NAME).await?, objects.get_location());
+    let (bytes, revision) = object.with_context(|| describe_absence(location))?;
     // A kill may have interrupted the write, and the validator must get no version that a power loss undoes.
     objects.sync_object(VERSION_NAME).await?;
     decode_envelope(MAGIC, VERSION_NAME, &bytes)
+        .map(|version| (version, revision))
         .with_context(|| format!("{location} needs `quorumpay exporter init --adopt`"))
 }
 
@@ -74,11 +82,12 @@ pub(crate) async fn acknowledge_records(
     end: ArchivePosition,
 ) -> Result<()> {
     let (objects, location) = (&store.objects, store.objects.get_location());
-    let is_current = load_version(objects).await? == *version;
-    ensure!(is_current, "{location}/{VERSION_NAME} has been replaced");
+    let (stored, revision) = load_revision(objects).await?;
+    ensure!(stored == *version, "{location}/{VERSION_NAME} has been replaced");
     source.send_acknowledgment(*version, None).await?;
     *version = version.create_next(rand::random());
-    save_version(objects, watermark, *version).await?;
+    objects.replace_object(VERSION_NAME, encode_envelope(MAGIC, version), revision).await?;
+    name_version(objects, watermark, *version).await?;
     store.check_segment(last_number).await?;
     source.send_acknowledgment(*version, Some(end)).await
 }
@@ -93,12 +102,12 @@ pub(crate) async fn verify_identity(objects: &ObjectStore) -> Result<()> {
     Ok(())
 }
 
-async fn save_version(
+/// Writes the `version` that the store has just got to the watermark.
+async fn name_version(
     objects: &ObjectStore,
     watermark: &StoreWatermark,
     version: StoreVersion,
 ) -> Result<()> {
-    objects.write_object(VERSION_NAME, encode_envelope(MAGIC, &version)).await?;
     objects.check_volume().await?;
     let watermark = watermark.clone();
     tokio::task::spawn_blocking(move || watermark.save_version(version)).await?

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use object_store::{
-    ClientOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+    ClientOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion,
     aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum},
     local::LocalFileSystem,
     prefix::PrefixStore,
@@ -212,6 +212,18 @@ impl ObjectStore {
         self.put_object(name, bytes.into(), PutMode::Overwrite).await
     }
 
+    /// Replaces the object `name` if it has `revision`, so that a bucket cannot apply this write after a later one.
+    pub(crate) async fn replace_object(
+        &self,
+        name: &str,
+        bytes: Vec<u8>,
+        revision: UpdateVersion,
+    ) -> Result<()> {
+        // No write to a directory outlasts its process.
+        let mode = self.get_directory().map_or(PutMode::Update(revision), |_| PutMode::Overwrite);
+        self.put_object(name, bytes.into(), mode).await
+    }
+
     /// Like [`Self::write_object`], but no temporary file appears beside `name`. Calls must not overlap.
     pub async fn publish_object(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
         if self.get_directory().is_none() {
@@ -273,7 +285,17 @@ impl ObjectStore {
 
     /// Returns the object `name`, or `None` if it does not exist.
     pub async fn read_object(&self, name: &str) -> Result<Option<Bytes>> {
-        match async { self.objects.get(&name.into()).await?.bytes().await }.await {
+        Ok(self.read_revision(name).await?.map(|(bytes, _)| bytes))
+    }
+
+    /// Like [`Self::read_object`], with the revision for [`Self::replace_object`].
+    pub(crate) async fn read_revision(&self, name: &str) -> Result<Option<(Bytes, UpdateVersion)>> {
+        let read = async {
+            let object = self.objects.get(&name.into()).await?;
+            let revision = UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None };
+            Ok((object.bytes().await?, revision))
+        };
+        match read.await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             result => result.map(Some).with_context(|| self.describe_failure("read", name)),
         }

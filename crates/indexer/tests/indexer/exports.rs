@@ -196,6 +196,27 @@ async fn record_that_is_repaired_late_is_exported_once() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: the validator may prune a skipped record")]
+async fn known_issue_skipped_record_is_acknowledged_before_its_repair() {
+    let fixture = export_past_unreadable_record().await;
+    let acknowledged_count = fixture.archives[0].lock().acknowledged_count;
+    assert!(acknowledged_count <= 13, "known issue: the validator may prune a skipped record");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the first adoption replaces no store")]
+async fn known_issue_first_adoption_of_a_backup_without_an_identity_replaces_no_store() {
+    let fixture = export_payments().await;
+    let get_version = || fixture.archives[0].lock().last_acknowledgment.unwrap().version;
+    let bound = get_version();
+    fs::remove_file(fixture.get_path("export/records/_store")).unwrap();
+    quorumpay_export::initialize_store(&fixture.build_exporter_config(), true).await.unwrap();
+    fixture.append_payments(9..10);
+    fixture.export_archive().await;
+    assert!(get_version().can_follow(bound), "known issue: the first adoption replaces no store");
+}
+
+#[tokio::test]
 async fn record_beyond_repair_becomes_a_discontinuity() {
     let fixture = export_past_unreadable_record().await;
     let ExportSummary { transfer_count, discontinuities, .. } = read_summary(&fixture).await;

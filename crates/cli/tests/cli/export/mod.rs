@@ -164,6 +164,31 @@ async fn s3_export_has_no_hole_after_its_bucket_loses_the_last_segment() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SeaweedFS, which scripts/test installs"]
+async fn s3_export_continues_after_a_late_write_of_its_identity() {
+    let (server, mut exporter) = (S3Server::start().await, Exporter::new());
+    let test = TestCluster::start(&[BALANCE]).await;
+    add_history_key(&test, &exporter.public_key).await;
+    // The first write is that of `init`.
+    let (proxy_url, late_write) = server.start_delaying_proxy(1).await;
+    let mut store = server.build_store_table("export");
+    store.insert("endpoint".into(), proxy_url.into());
+    exporter.initialize_and_start(&test, &store);
+    pay_merchant(&test, 0..1).await;
+    let late_write = late_write.await.unwrap();
+    exporter.start(&test, &store);
+    for sequence in 1..4 {
+        pay_merchant(&test, sequence..sequence + 1).await;
+        exporter.wait_for_transfers(sequence + 1).await;
+    }
+    exporter.kill();
+    assert_eq!(late_write.send().await.unwrap().status(), 412);
+    exporter.start(&test, &store);
+    pay_merchant(&test, 4..5).await;
+    assert_eq!(exporter.wait_for_transfers(5).await["discontinuities"], json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn running_exporter_does_not_overwrite_an_outdated_identity() {
     let (test, mut exporter) = (TestCluster::start(&[BALANCE]).await, Exporter::new());
     add_history_key(&test, &exporter.public_key).await;

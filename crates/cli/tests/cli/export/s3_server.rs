@@ -1,9 +1,20 @@
 //! A SeaweedFS server on the loopback interface, with one bucket and one user.
 
-use std::{fs::File, net::SocketAddr, process::Command};
+use std::{
+    fs::File,
+    net::SocketAddr,
+    process::Command,
+    sync::{Arc, Mutex},
+};
 
+use axum::{
+    Router,
+    body::Bytes,
+    http::{HeaderMap, Method, Uri},
+};
 use quorumpay_harness::cluster::{Ports, spawn_child};
 use serde_json::json;
+use tokio::{net::TcpListener, sync::oneshot};
 
 use crate::{
     network::wait_until,
@@ -56,6 +67,38 @@ impl S3Server {
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         let request = client.delete(format!("http://{}/buckets/history/{name}", self.filer));
         request.send().await.unwrap().error_for_status().unwrap();
+    }
+
+    /// Returns the URL of a proxy, and a write of `records/_store` that it has neither forwarded nor answered:
+    /// the one after `skipped_count` others.
+    pub async fn start_delaying_proxy(
+        &self,
+        skipped_count: usize,
+    ) -> (String, oneshot::Receiver<reqwest::RequestBuilder>) {
+        let (listener, upstream) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), self.address);
+        let (url, (sender, receiver)) =
+            (format!("http://{}", listener.local_addr().unwrap()), oneshot::channel());
+        let mut senders = Vec::from_iter((0..skipped_count).map(|_| None));
+        senders.push(Some(sender));
+        let senders = Arc::new(Mutex::new(senders.into_iter()));
+        let forward_request =
+            async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+                let is_identity_write = method == Method::PUT && uri.path().ends_with("/_store");
+                let client = reqwest::Client::builder().no_proxy().build().unwrap();
+                let request = client
+                    .request(method, format!("http://{upstream}{uri}"))
+                    .headers(headers)
+                    .body(body);
+                let sender = is_identity_write.then(|| senders.lock().unwrap().next().flatten());
+                if let Some(sender) = sender.flatten() {
+                    sender.send(request).unwrap();
+                    return std::future::pending().await;
+                }
+                let response = request.send().await.unwrap();
+                (response.status(), response.headers().clone(), response.bytes().await.unwrap())
+            };
+        tokio::spawn(axum::serve(listener, Router::new().fallback(forward_request)).into_future());
+        (url, receiver)
     }
 
     /// Returns the configuration of a store below `prefix`.
