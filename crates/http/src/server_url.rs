@@ -2,7 +2,7 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use percent_encoding::percent_decode_str;
-use quorumpay_protocol::{Partition, PartitionError};
+use quorumpay_protocol::{Partition, PartitionError, access::Audience};
 use url::{Host, Url};
 
 /// Replaces `Authorization` for a QuorumPay credential, where a proxy needs that header for itself.
@@ -70,6 +70,11 @@ impl ServerUrl {
 
     pub fn is_plaintext(&self) -> bool {
         self.url.scheme() == "http"
+    }
+
+    /// Returns what a signed query for this server names.
+    pub fn compute_audience(&self) -> Audience {
+        Audience::from_origin(&self.url.origin().ascii_serialization())
     }
 
     /// A request to loopback must bypass the proxy that the environment names, which may be remote.

@@ -14,7 +14,10 @@ use std::{
 };
 
 use quorumpay_http::{AccessFailure, ServerUrl, UrlError};
-use quorumpay_protocol::{CertificateFile, Network, TransferId};
+use quorumpay_protocol::{
+    CertificateFile, Network, TransferId,
+    access::{AccountQuery, QueryScope},
+};
 use reqwest::{RequestBuilder, StatusCode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::{sleep, timeout};
@@ -120,6 +123,16 @@ impl IndexerClient {
     /// Sends `credential` with every further request. A public indexer needs none.
     pub fn set_credential(&mut self, credential: Credential) {
         self.credential = Some(credential);
+    }
+
+    /// Returns the scope of a query that opens an account's history only at this indexer.
+    pub fn compute_history_scope(&self) -> QueryScope {
+        QueryScope::HistoryAt(self.base_url.compute_audience())
+    }
+
+    /// Like [`Self::set_credential`], for a query with [`Self::compute_history_scope`].
+    pub fn set_history_query(&mut self, query: AccountQuery) {
+        self.set_credential(Credential::BoundQuery(query, self.base_url.compute_audience()));
     }
 
     /// Returns the numbers of transfers and credits of `address` that the indexer holds.

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use anyhow::bail;
 use quorumpay_protocol::{
-    access::{AccountQuery, TransferProof},
+    access::{AccountQuery, Audience, TransferProof},
     codec,
 };
 
@@ -18,6 +18,8 @@ pub enum Credential {
     Token(String),
     /// Opens the history or one slot of the account that has signed it.
     Query(AccountQuery),
+    /// Opens that history only at the indexer that it names.
+    BoundQuery(AccountQuery, Audience),
     /// Opens the slot of a signed transfer.
     Transfer(TransferProof),
 }
@@ -27,6 +29,9 @@ impl fmt::Display for Credential {
         match self {
             Self::Token(token) => write!(formatter, "{TOKEN_SCHEME} {token}"),
             Self::Query(query) => write!(formatter, "{} {query}", AccountQuery::SCHEME),
+            Self::BoundQuery(query, Audience(hash)) => {
+                write!(formatter, "{} {query}.{}", AccountQuery::SCHEME, hex::encode(hash))
+            }
             Self::Transfer(proof) => {
                 write!(formatter, "{TRANSFER_SCHEME} {}", hex::encode(codec::encode(proof)))
             }
@@ -43,7 +48,12 @@ impl FromStr for Credential {
         if scheme.eq_ignore_ascii_case(TOKEN_SCHEME) {
             Ok(Self::Token(value.into()))
         } else if scheme.eq_ignore_ascii_case(AccountQuery::SCHEME) {
-            Ok(Self::Query(value.parse()?))
+            Ok(match value.rsplit_once('.').filter(|(query, _)| query.contains('.')) {
+                Some((query, hash)) => {
+                    Self::BoundQuery(query.parse()?, Audience(hex::FromHex::from_hex(hash)?))
+                }
+                None => Self::Query(value.parse()?),
+            })
         } else if scheme.eq_ignore_ascii_case(TRANSFER_SCHEME) {
             Ok(Self::Transfer(codec::decode(&hex::decode(value)?)?))
         } else {

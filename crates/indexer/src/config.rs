@@ -37,6 +37,9 @@ pub struct Config {
     pub public: bool,
     /// A file with the operator's token, which opens every account: none.
     pub token_file: Option<PathBuf>,
+    /// The URLs for which wallets may sign their queries, besides the listening address: the network file's
+    /// `indexers`.
+    pub urls: Option<Vec<String>>,
     /// The validators to follow: all. The history is complete if one of them is honest and current.
     pub sources: Option<BTreeSet<ValidatorIndex>>,
     /// The payments whose index entries are buffered in memory and rebuilt by a restart: 1,048,576.
@@ -72,6 +75,7 @@ impl Config {
             data_directory,
             public: false,
             token_file: None,
+            urls: None,
             sources: None,
             buffered_payments: None,
             cache_mib: None,

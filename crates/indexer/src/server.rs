@@ -27,7 +27,7 @@ use crate::{
     http::{Api, StreamLimits, VerificationState, access::AccessPolicy, build_router},
     parquet::{LAYOUT, ParquetWriter},
     progress::record_progress,
-    resubmission::{BacklogSettler, Resubmitter},
+    resubmission::{BacklogSettler, RecordLister, Resubmitter},
     retention::Retention,
     sources::Sources,
     store::{HistoryStore, OpenMode, StoreError, count_store_descriptors, create_query_pool},
@@ -107,7 +107,7 @@ impl Indexer {
         let credential = DelegateCredential::load(&config.key, network.get_committee())
             .context("configuration key `key`")?;
         let validators = config.list_sources(network.get_committee())?;
-        let access = AccessPolicy::load(config, *network.get_id())?;
+        let access = Arc::new(AccessPolicy::load(config, &network)?);
         let mut store = open_store(config, &network, OpenMode::Run)?;
         let watermark = config.locate_watermark();
         match watermark.check_version(store.get_log().load_store_version(None)?) {
@@ -130,7 +130,7 @@ impl Indexer {
             network,
             store,
             sources: sources.clone(),
-            access: access.into(),
+            access: access.clone(),
             stream_limits: StreamLimits::new(config.http.get_timeout()).into(),
             verification: VerificationState::new(config.http.get_timeout()).into(),
             draining: draining.clone(),
@@ -146,6 +146,7 @@ impl Indexer {
         let _key_follower = KeyFollower::start_periodic(sources.network.clone());
         let tasks = start_tasks(config, sources, validators)?;
         let address = listener.get_address();
+        access.add_listening_address(address, config.http.tls.is_some());
         let http_task = AbortOnDropHandle::new(tokio::spawn(listener.run(draining.clone())));
         Ok(Self { address, draining, tasks, http_task, _key_follower })
     }
@@ -216,6 +217,8 @@ fn start_tasks(
     let follower =
         Follower::new(sources.clone(), validators.clone(), resubmitter.confirmations.clone())?;
     let backlog = BacklogSettler::new(resubmitter.confirmations.clone());
+    let confirmations = resubmitter.confirmations.clone();
+    let listing = RecordLister { sources: sources.clone(), confirmations }.run(validators.clone());
     let tracker = GapTracker { sources, validators, exports, retention, backlog };
     tasks.spawn(async move {
         match tracker.fill_new_store().await {
@@ -224,6 +227,7 @@ fn start_tasks(
                     error = follower.run() => error,
                     error = tracker.run() => error,
                     error = resubmitter.run() => error,
+                    never = listing => match never {},
                 }
             }
             Err(error) => error,

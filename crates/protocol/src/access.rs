@@ -64,6 +64,20 @@ pub enum QueryScope {
     History,
     /// The account's transfers with this sequence.
     Slot(Sequence),
+    /// The history, at one indexer, which therefore cannot present the query to another.
+    HistoryAt(Audience),
+}
+
+/// The start of the SHA-256 hash of an indexer's origin, such as `https://indexer.example:8443`. A client
+/// authenticates only that, and not the indexer's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Audience(pub [u8; 16]);
+
+impl Audience {
+    pub fn from_origin(origin: &str) -> Self {
+        let hash = quorumpay_crypto::sha256(&[origin.as_bytes()]);
+        Self(*hash.first_chunk().expect("a hash has 32 bytes"))
+    }
 }
 
 /// An account's permission to read its transfers. Whoever holds it can use it until it expires.

@@ -171,6 +171,11 @@ impl Transport<'_> {
         RequestError::new(code, format_args!("{}: {cause}", redact_url(self.url)))
     }
 
+    pub fn parse_url(&self) -> Result<ServerUrl, RequestError> {
+        ServerUrl::parse(self.url, self.network.get_file().allow_plaintext)
+            .map_err(|error| self.report_error("unreachable", error))
+    }
+
     /// A URL that does not parse has sent no request, so `text` cannot quote one.
     fn redact_text(&self, text: String) -> String {
         ServerUrl::parse(self.url, true).map(|url| url.redact_text(&text)).unwrap_or(text)
@@ -227,8 +232,7 @@ impl Transport<'_> {
         body: Option<String>,
         credential: Option<String>,
     ) -> Result<Request, RequestError> {
-        let server_url = ServerUrl::parse(self.url, self.network.get_file().allow_plaintext)
-            .map_err(|error| self.report_error("unreachable", error))?;
+        let server_url = self.parse_url()?;
         let mut headers = server_url.build_headers(credential);
         let other_headers = [
             self.protocol_version.map(|version| (VERSION_HEADER, version.into())),

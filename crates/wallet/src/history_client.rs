@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use quorumpay_http::redact_url;
-use quorumpay_indexer_client::{ClientError, Credential, IndexerClient};
-use quorumpay_protocol::{Certificate, Network, Sequence, Slot, access::QueryScope};
+use quorumpay_indexer_client::{ClientError, IndexerClient};
+use quorumpay_protocol::{Certificate, Network, Sequence, Slot};
 use quorumpay_service::Clock;
 use tokio::time::{Instant, sleep};
 
@@ -106,8 +106,8 @@ impl<'a> HistoryClient<'a> {
     ) -> anyhow::Result<Vec<anyhow::Result<Option<Certificate>>>> {
         let now = (self.validator_time)
             .map_or_else(|| Clock::new().now(), |(time, start)| time + start.elapsed());
-        let query = self.signer.sign_query(QueryScope::History, now).await?;
-        self.client.set_credential(Credential::Query(query));
+        let query = self.signer.sign_query(self.client.compute_history_scope(), now).await?;
+        self.client.set_history_query(query);
         let requests = Vec::from_iter(sequences.iter().map(|each| self.fetch_certificate(*each)));
         let start = Instant::now();
         Ok(join_with_slow_start(&mut requests.into_iter(), || start.elapsed(), Result::is_err)

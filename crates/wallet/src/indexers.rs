@@ -9,7 +9,7 @@ use quorumpay_indexer_client::{
     filter::{DateRange, SearchFilter},
     schema::{AccountCounts, FeedEvent, HistoryPage, MAX_PAGE_LENGTH, StreamRequest, TotalsPage},
 };
-use quorumpay_protocol::{Address, Network, Partition, access::QueryScope};
+use quorumpay_protocol::{Address, Network, Partition};
 use quorumpay_service::read_unix_time;
 use tokio::time::Instant;
 
@@ -74,8 +74,8 @@ impl Indexers {
     async fn authorize_client(&self, index: usize) -> Result<IndexerClient> {
         let Indexer { mut client, has_token, .. } = self.indexers[index].clone();
         if let Some(signer) = self.signer.as_ref().filter(|_| !has_token) {
-            let query = signer.sign_query(QueryScope::History, read_unix_time()).await?;
-            client.set_credential(Credential::Query(query));
+            let query = signer.sign_query(client.compute_history_scope(), read_unix_time()).await?;
+            client.set_history_query(query);
         }
         Ok(client)
     }

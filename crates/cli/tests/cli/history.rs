@@ -678,3 +678,31 @@ async fn search_and_totals_of_a_short_history_are_verified() {
         assert_eq!(verified[field], stated[field]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn indexer_cannot_present_a_query_to_another() {
+    let (test, shell) = start_cluster(None).await;
+    let indexer = test.cluster.get_process(ProcessId::indexer(0));
+    restart_indexer(indexer, |config| config.public = false).await;
+    test.cluster.wait_until_ready().await.unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, (sender, mut queries)) = (
+        format!("http://{}", listener.local_addr().unwrap()),
+        tokio::sync::mpsc::unbounded_channel(),
+    );
+    let refuse_request = async move |headers: axum::http::HeaderMap| {
+        headers.get("authorization").map(|query| sender.send(query.clone()));
+        let problem = json!({"status": 401, "code": "unauthorized", "detail": "sign a query"});
+        (axum::http::StatusCode::UNAUTHORIZED, axum::Json(problem))
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(refuse_request)).into_future());
+    shell.expect_error(7, &format!("wallet history --wallet payee --indexer {url}"));
+
+    let private_url = &test.get_network().get_file().indexers[0];
+    let mut client = IndexerClient::new(private_url, TIMEOUT).unwrap();
+    client.set_credential(queries.recv().await.unwrap().to_str().unwrap().parse().unwrap());
+    let address = test.get_network().format_address(&TestNetwork::derive_address(1));
+    let result = client.read_counts(&address).await;
+    assert!(matches!(result, Err(ClientError::Problem { status: 401, .. })), "{result:?}");
+    shell.run_command(&format!("wallet history --wallet payee --indexer {private_url}"));
+}

@@ -1,14 +1,19 @@
 //! Who may read what: the checks of the credential in the `Authorization` header.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    net::SocketAddr,
+    sync::Once,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::{Context, bail, ensure};
 use axum::http::{HeaderMap, header::AUTHORIZATION};
-use quorumpay_http::{Problem, ProblemCode};
+use parking_lot::RwLock;
+use quorumpay_http::{Problem, ProblemCode, ServerUrl};
 use quorumpay_indexer_client::Credential;
 use quorumpay_protocol::{
-    Address, NetworkId, Slot,
-    access::{QueryScope, SlotProof},
+    Address, Network, NetworkId, Slot,
+    access::{Audience, QueryScope, SlotProof},
 };
 use quorumpay_service::AccessToken;
 
@@ -26,15 +31,42 @@ pub(crate) struct AccessPolicy {
     network_id: NetworkId,
     is_public: bool,
     token: Option<AccessToken>,
+    /// Those of this indexer's URLs. The `Host` header is no evidence, because a replayer sets it.
+    audiences: RwLock<Vec<Audience>>,
 }
 
 impl AccessPolicy {
-    pub fn load(config: &Config, network_id: NetworkId) -> anyhow::Result<Self> {
+    pub fn load(config: &Config, network: &Network) -> anyhow::Result<Self> {
         let token = config.token_file.as_deref().map(|path| {
             AccessToken::load(path)
                 .with_context(|| format!("cannot use {} (`token_file`)", path.display()))
         });
-        Ok(Self { network_id, is_public: config.public, token: token.transpose()? })
+        let parse_url =
+            |url: &String| ServerUrl::parse(url, true).map(|url| url.compute_audience());
+        let audiences: Vec<_> = match &config.urls {
+            Some(urls) => urls
+                .iter()
+                .map(parse_url)
+                .collect::<Result<_, _>>()
+                .context("configuration key `urls`")?,
+            None => network.get_file().indexers.iter().flat_map(parse_url).collect(),
+        };
+        let (network_id, audiences) = (*network.get_id(), audiences.into());
+        Ok(Self { network_id, is_public: config.public, token: token.transpose()?, audiences })
+    }
+
+    /// Accepts the queries for `address`, and for the names of loopback if that reaches it.
+    pub fn add_listening_address(&self, address: SocketAddr, has_tls: bool) {
+        let mut authorities = vec![address.to_string()];
+        if address.ip().is_loopback() || address.ip().is_unspecified() {
+            let hosts = ["localhost", "127.0.0.1", "[::1]"];
+            authorities.extend(hosts.map(|host| format!("{host}:{}", address.port())));
+        }
+        let scheme = if has_tls { "https" } else { "http" };
+        let urls = authorities
+            .iter()
+            .flat_map(|each| ServerUrl::parse(&format!("{scheme}://{each}"), true));
+        self.audiences.write().extend(urls.map(|url| url.compute_audience()));
     }
 
     /// Succeeds if `headers` open `resource`. The result does not depend on the store's contents.
@@ -54,7 +86,7 @@ impl AccessPolicy {
     /// Returns the Unix time at which the credential in `headers`, which is valid, expires.
     pub fn find_expiry(&self, headers: &HeaderMap) -> Option<Duration> {
         match headers.get(AUTHORIZATION)?.to_str().ok()?.parse().ok()? {
-            Credential::Query(query) if !self.is_public => {
+            Credential::Query(query) | Credential::BoundQuery(query, _) if !self.is_public => {
                 Some(Duration::from_secs(query.expires_at))
             }
             _ => None,
@@ -70,11 +102,25 @@ impl AccessPolicy {
         if self.is_public {
             return Ok(None);
         }
-        let Credential::Query(query) = signed_query.parse()? else {
-            bail!("expected a signed query")
+        let (query, scope) = match signed_query.parse()? {
+            Credential::Query(query) => (query, QueryScope::History),
+            Credential::BoundQuery(query, audience) => (query, self.check_audience(audience)?),
+            _ => bail!("expected a signed query"),
         };
-        query.verify(&self.network_id, account, QueryScope::History, UNIX_EPOCH.elapsed()?)?;
+        query.verify(&self.network_id, account, scope, UNIX_EPOCH.elapsed()?)?;
         Ok(Some(Duration::from_secs(query.expires_at)))
+    }
+
+    /// Returns the scope of a query for `audience`, if that is this indexer.
+    fn check_audience(&self, audience: Audience) -> anyhow::Result<QueryScope> {
+        if self.audiences.read().contains(&audience) {
+            return Ok(QueryScope::HistoryAt(audience));
+        }
+        let message = "the query is signed for another URL; the indexer's configuration must have \
+                       the URL that the wallet uses in `urls`";
+        static WARNING: Once = Once::new();
+        WARNING.call_once(|| tracing::warn!("refused a request: {message}"));
+        bail!(message)
     }
 
     fn check_credential(&self, headers: &HeaderMap, resource: Resource) -> anyhow::Result<()> {
@@ -96,7 +142,11 @@ impl AccessPolicy {
                 verify_scope(QueryScope::Slot(slot.sequence))
                     .or_else(|_| verify_scope(QueryScope::History))?;
             }
-            (Credential::Query(_), Resource::AllAccounts) => {
+            (
+                Credential::BoundQuery(query, audience),
+                Resource::Account(account) | Resource::Slot(Slot { sender: account, .. }),
+            ) => query.verify(network_id, &account, self.check_audience(audience)?, now)?,
+            (Credential::Query(_) | Credential::BoundQuery(..), Resource::AllAccounts) => {
                 bail!("a signed query needs its signer's address in the parameter `account`")
             }
             (Credential::Transfer(proof), Resource::Slot(slot)) => {

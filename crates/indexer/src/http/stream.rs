@@ -51,8 +51,8 @@ const ADDRESSES_PER_STEP: usize = 1000;
 const MAX_TOTAL_ADDRESSES: usize = 40 * MAX_STREAM_ADDRESSES;
 /// Lets a client open a stream before the indexer has noticed the end of the previous ones.
 const MAX_CLIENT_ADDRESSES: usize = 4 * MAX_STREAM_ADDRESSES;
-/// An address and its signed query take under 250 bytes.
-const MAX_BODY_BYTES: usize = 256 * MAX_STREAM_ADDRESSES;
+/// An address and its signed query take under 290 bytes.
+const MAX_BODY_BYTES: usize = 296 * MAX_STREAM_ADDRESSES;
 
 /// The limits of one client's streams.
 pub(crate) struct StreamLimits {

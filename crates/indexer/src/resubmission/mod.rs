@@ -6,6 +6,7 @@
 
 mod backlog;
 mod confirmations;
+mod listing;
 
 use std::{sync::Arc, time::Duration};
 
@@ -26,6 +27,7 @@ use tokio::{
 pub use self::{
     backlog::BacklogSettler,
     confirmations::{Confirmations, ConnectionId},
+    listing::RecordLister,
 };
 use crate::{
     number_set::NumberSet,
@@ -249,20 +251,5 @@ mod tests {
                 batches.borrow().iter().flatten().filter(|item| item.0 == 0).count();
         }
         assert!(submission_count >= 2, "submission_count is {submission_count}");
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: the resubmission falls behind")]
-    async fn known_issue_round_omits_records_beyond_its_rate() {
-        let (directory, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(4, &[1]));
-        let (store, record_count) = (open_store(directory.path()), 2 * MAX_BATCH_LENGTH + 1);
-        commit_payments(&store, &keys, record_count);
-        let resubmitter = Resubmitter::new(keys.network.clone(), store).unwrap();
-        let mut batches = resubmitter.batches.subscribe();
-        let submitted_count = tokio::select! {
-            result = resubmitter.run_rounds() => panic!("{result:?}"),
-            round = batches.wait_for(|round| !round[0].is_empty()) => round.unwrap().concat().len(),
-        };
-        assert_eq!(submitted_count, record_count, "known issue: the resubmission falls behind");
     }
 }

@@ -9,7 +9,7 @@ use quorumpay_indexer::Config;
 use quorumpay_indexer_client::Credential;
 use quorumpay_protocol::{
     CertificateFile, Sequence, SignedTransfer, TransferId,
-    access::{AccountQuery, QueryScope},
+    access::{AccountQuery, Audience, QueryScope},
     testing::TestNetwork,
 };
 use serde_json::{Value, json};
@@ -48,7 +48,10 @@ impl Payroll {
     fn sign_query_at(&self, account: usize, scope: QueryScope, time: Duration) -> String {
         let key = TestNetwork::derive_account_key(account);
         let query = AccountQuery::sign(self.fixture.keys.network.get_id(), &key, scope, time);
-        Credential::Query(query).to_string()
+        match scope {
+            QueryScope::HistoryAt(audience) => Credential::BoundQuery(query, audience).to_string(),
+            _ => Credential::Query(query).to_string(),
+        }
     }
 
     fn sign_query(&self, account: usize, scope: QueryScope) -> String {
@@ -88,10 +91,18 @@ async fn each_credential_opens_only_its_scope() {
         let signed = payroll.fixture.keys.sign_transfer(sender, sequence, &[(UNRELATED, 1)]);
         Credential::Transfer((&signed).into()).to_string()
     };
+    let [own, other] = [payroll.fixture.get_url(""), "https://other.example".into()]
+        .map(|origin| Audience::from_origin(&origin));
+    let for_other = payroll.sign_query(EMPLOYER, QueryScope::HistoryAt(other));
     // Each header, and how many of the first paths it opens.
     let cases = [
         (format!("bearer {TOKEN}"), 8),
         (payroll.sign_query(EMPLOYER, QueryScope::History), 6),
+        (payroll.sign_query(EMPLOYER, QueryScope::HistoryAt(own)), 6),
+        (payroll.sign_query(MERCHANT, QueryScope::HistoryAt(own)), 0),
+        (for_other.replace(&hex::encode(other.0), &hex::encode(own.0)), 0),
+        (for_other.rsplit_once('.').unwrap().0.into(), 0),
+        (for_other, 0),
         (payroll.sign_query(EMPLOYER, QueryScope::Slot(Sequence::ZERO)), 1),
         (Credential::Transfer((&payroll.signed).into()).to_string(), 1),
         (prove_transfer(EMPLOYER, 0), 1),
@@ -216,4 +227,29 @@ async fn hidden_and_unknown_ids_have_the_same_minimum_response_time() {
         // No load on the machine can violate a lower bound.
         assert!(start_time.elapsed() >= Duration::from_millis(20));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_for_a_configured_url_is_accepted() {
+    let mut payroll = Payroll::start().await;
+    payroll.fixture.stop_indexer().await;
+    payroll.fixture.config.urls = Some(vec!["https://user:key@Own.example:443/path".into()]);
+    payroll.fixture.restart_indexer();
+    let path = format!("/v1/accounts/{}/counts", payroll.fixture.format_address(EMPLOYER));
+    for (origin, expected) in [("https://own.example", 200), ("http://own.example", 401)] {
+        let query =
+            payroll.sign_query(EMPLOYER, QueryScope::HistoryAt(Audience::from_origin(origin)));
+        assert_eq!(payroll.fetch_body(&path, &query).await.0, expected, "{origin}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: an unbound query opens every indexer")]
+async fn known_issue_query_without_an_audience_opens_a_second_indexer() {
+    let payrolls = [Payroll::start().await, Payroll::start().await];
+    let query = payrolls[0].sign_query(EMPLOYER, QueryScope::History);
+    let path = format!("/v1/accounts/{}/counts", payrolls[0].fixture.format_address(EMPLOYER));
+    assert_eq!(payrolls[0].fetch_body(&path, &query).await.0, 200);
+    let status = payrolls[1].fetch_body(&path, &query).await.0;
+    assert_eq!(status, 401, "known issue: an unbound query opens every indexer");
 }

@@ -96,6 +96,7 @@ async fn large_backlog_expires_only_as_far_as_a_checkpoint_includes_it() {
     fixture.append_everywhere(&[fixture.certify_batch(&transfers)]);
     fixture.append_payments(6..16_400);
     fixture.archives.iter().for_each(|archive| archive.lock().checkpoint.clone_from(&checkpoint));
+    fixture.archives[1..].iter().for_each(|archive| archive.lock().entries.clear());
     fixture.config.sources = Some([ValidatorIndex(0)].into());
     fixture.config.buffered_payments = None;
     fixture.restart_indexer();
@@ -105,4 +106,31 @@ async fn large_backlog_expires_only_as_far_as_a_checkpoint_includes_it() {
     fixture.restart_indexer();
     wait_for_value(410, async || fixture.get_route(1, "transfers/4").await.0).await;
     assert_eq!(fixture.get_route(1, "transfers/5").await.0, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lists_of_validators_outside_the_sources_settle_records() {
+    let mut fixture = Fixture::start();
+    fixture.stop_indexer().await;
+    for archive in &fixture.archives {
+        // No submission confirms a record.
+        archive.lock().is_deferring = true;
+        archive.lock().fetch_limit = Some(usize::MAX);
+    }
+    fixture.config.sources = Some([ValidatorIndex(0)].into());
+    fixture.append_payments(0..600);
+    fixture.restart_indexer();
+    fixture.publish_entries(0, []).await;
+    fixture.stop_indexer().await;
+    fixture.config.retention_s = 1.try_into().ok();
+    fixture.restart_indexer();
+    wait_for_value(410, async || fixture.get_route(1, "transfers/599").await.0).await;
+
+    // Only two validators have this one.
+    let entry = fixture.certify_payments([2]);
+    fixture.archives[1].lock().entries.push(entry.clone());
+    fixture.publish_entries(0, [entry.clone()]).await;
+    wait_until(|| count_submissions(&fixture, 3, &entry) >= 4).await;
+    assert_eq!(fixture.get_route(2, "transfers/0").await.0, 200);
+    assert!(fixture.archives[1..].iter().all(|archive| archive.lock().fetched_count == 0));
 }

@@ -50,16 +50,17 @@ impl HostIndexers {
     }
 
     /// A query for the history is never signed for a server's clock, which could make it last.
-    async fn build_credential(&self) -> Result<Option<String>, RequestError> {
+    async fn build_credential(&self, index: usize) -> Result<Option<String>, RequestError> {
         let credential = match (&self.token, &self.signer) {
             (Some(token), _) => Credential::Token(token.clone()),
             (None, Some(signer)) => {
                 let (network_id, time) =
                     (self.client.network.get_id(), self.client.host.get_unix_time());
                 let sign = |digest| signer.sign_digest(digest);
-                let query =
-                    sign_account_query(network_id, self.address, QueryScope::History, time, sign);
-                Credential::Query(query.await?)
+                let audience = self.build_transport(index).parse_url()?.compute_audience();
+                let scope = QueryScope::HistoryAt(audience);
+                let query = sign_account_query(network_id, self.address, scope, time, sign);
+                Credential::BoundQuery(query.await?, audience)
             }
             (None, None) => return Ok(None),
         };
@@ -72,7 +73,8 @@ impl HostIndexers {
         index: usize,
         path: &str,
     ) -> Result<T, RequestError> {
-        let (transport, credential) = (self.build_transport(index), self.build_credential().await?);
+        let (transport, credential) =
+            (self.build_transport(index), self.build_credential(index).await?);
         let deadline = self.get_time() + transport.timeout;
         loop {
             match transport.get_json_with_credential(path, credential.clone()).await {
@@ -97,7 +99,7 @@ impl FeedSource for HostIndexers {
         index: usize,
         request: &StreamRequest,
     ) -> Result<Self::Stream, RequestError> {
-        let credential = self.build_credential().await?;
+        let credential = self.build_credential(index).await?;
         Ok((index, EventStream::open(self.build_transport(index), request, credential).await?))
     }
 

@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::ensure;
 use quorumpay_client::attach_key_changes;
 use quorumpay_http::redact_url;
-use quorumpay_indexer_client::{ClientError, Credential, IndexerClient};
+use quorumpay_indexer_client::{ClientError, IndexerClient};
 use quorumpay_protocol::{CertificateFile, SigningKey, TransferId};
 use quorumpay_service::read_unix_time;
 use quorumpay_wallet::{AccountKey, IdempotencyKey, Refund};
@@ -13,7 +13,7 @@ use quorumpay_wallet::{AccountKey, IdempotencyKey, Refund};
 use super::{
     pay::{PaymentOptions, make_payment},
     session::{Session, SessionArguments},
-    sign_query::sign_history_query,
+    sign_query::authorize_client,
 };
 use crate::{
     commands::certificate::read_certificate_file,
@@ -99,11 +99,7 @@ async fn fetch_certificate(
     for url in &network.list_indexers(&key.into()) {
         let fetch = async {
             let mut client = IndexerClient::for_network(network, url, REQUEST_TIMEOUT)?;
-            client.set_credential(Credential::Query(sign_history_query(
-                network,
-                key,
-                read_unix_time(),
-            )));
+            authorize_client(&mut client, network, key, read_unix_time());
             let mut file = client.read_payment_certificate(&address, id, output_index).await?;
             attach_key_changes(network, file.get_proof_mut()).await?;
             ensure!(file.verify(network)? == id, "its certificate is for another transfer");

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use quorumpay_indexer_client::Credential;
+use quorumpay_indexer_client::{Credential, IndexerClient};
 use quorumpay_protocol::{
     Network, SigningKey,
     access::{AccountQuery, QueryScope},
@@ -28,7 +28,8 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, console: Console) -> CommandResult {
     let network = Network::load(&arguments.network)?;
     let key = read_key(&WalletDirectory::open(&arguments.wallet)?)?;
-    let query = sign_history_query(&network, &key, UNIX_EPOCH.elapsed()?);
+    let query =
+        AccountQuery::sign(network.get_id(), &key, QueryScope::History, UNIX_EPOCH.elapsed()?);
     let value = Credential::Query(query).to_string();
     let document = json!({ "authorization": value, "expires_at": query.expires_at });
     Ok(console.print_result(&document, value)?)
@@ -40,10 +41,13 @@ pub fn read_key(directory: &WalletDirectory) -> CommandResult<SigningKey> {
     Ok(file.decode_key(read_passphrase(&file)?.as_deref())?)
 }
 
-pub fn sign_history_query(
+/// Gives `client` a query that opens the history of `key` only at its indexer.
+pub fn authorize_client(
+    client: &mut IndexerClient,
     network: &Network,
     key: &SigningKey,
     unix_time: Duration,
-) -> AccountQuery {
-    AccountQuery::sign(network.get_id(), key, QueryScope::History, unix_time)
+) {
+    let scope = client.compute_history_scope();
+    client.set_history_query(AccountQuery::sign(network.get_id(), key, scope, unix_time));
 }

@@ -10,7 +10,7 @@ use std::{
 use anyhow::anyhow;
 use quorumpay_http::redact_url;
 use quorumpay_indexer_client::{
-    ClientError, Credential, HistoryVerifier, IndexerClient,
+    ClientError, HistoryVerifier, IndexerClient,
     schema::{Gap, HistoryPage, MAX_PAGE_LENGTH},
 };
 use quorumpay_protocol::{AccountState, SigningKey};
@@ -21,7 +21,7 @@ use super::row::Row;
 use crate::{
     commands::wallet::{
         session::Session,
-        sign_query::{read_key, sign_history_query},
+        sign_query::{authorize_client, read_key},
     },
     error::{CommandError, CommandResult, ErrorKind},
 };
@@ -332,11 +332,7 @@ impl<'a> HistoryReader<'a> {
             let now = self
                 .validator_time
                 .map_or_else(read_unix_time, |(time, start)| time + start.elapsed());
-            client.set_credential(Credential::Query(sign_history_query(
-                &self.session.network,
-                key,
-                now,
-            )));
+            authorize_client(client, &self.session.network, key, now);
         }
     }
 
