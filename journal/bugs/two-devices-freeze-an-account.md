@@ -68,7 +68,7 @@ A large proposal on the direct route takes up to 60 s longer to fail.
 
 ## Not fixed
 
-- A recovery does not restore proposals, so a lost disk counts as one of the f faults for the slots that were open: `lost_proposals_count_as_a_fault`.
+- A lost disk counted as one of the f faults for the slots that were open, which [was fixed later](lost-disks-let-devices-sign-twice.md).
 - A device of 0.3.0 signs without an agreement.
 - A transfer that 0.3.0 sent is not in any ballot, so devices that hear none of its locks can choose another.
 

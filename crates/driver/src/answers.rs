@@ -15,7 +15,7 @@ use quorumpay_protocol::{
 
 use crate::{
     CertifiedTransfer, ExpiryOutcome, Failure, Outcome, Refusal, Reply, SlotReport, ValidatorSet,
-    slot_proofs::SlotProofs, verifier::remove_forged_statements,
+    acceptor_answers::add_answer, slot_proofs::SlotProofs, verifier::remove_forged_statements,
 };
 
 pub enum Answers {
@@ -37,6 +37,7 @@ pub enum Answers {
     Proposal {
         proposal: Proposal,
         awaits_all: bool,
+        answers: Vec<AcceptorReport>,
         report: AcceptorReport,
         refused: ValidatorSet,
         frozen: ValidatorSet,
@@ -88,6 +89,7 @@ impl Answers {
         Self::Proposal {
             proposal,
             awaits_all,
+            answers: Vec::new(),
             report: AcceptorReport::default(),
             refused: ValidatorSet::default(),
             frozen: ValidatorSet::default(),
@@ -149,12 +151,14 @@ impl Answers {
                 // A validator that is about to catch up is asked again.
                 return !*awaits_all;
             }
-            (Self::Proposal { proposal, report, refused, .. }, Response::Acceptor(answer))
-                if matches!(&answer.states[..], [state] if state.signer == validator)
-                    && answer.verify(network, proposal, 1) =>
+            (
+                Self::Proposal { proposal, answers, report, refused, .. },
+                Response::Acceptor(answer),
+            ) if matches!(&answer.states[..], [state] if state.signer == validator)
+                && answer.verify(network, proposal, 1) =>
             {
                 refused.remove(validator);
-                report.merge_report(answer);
+                add_answer(network.get_committee(), answers, report, answer);
             }
             _ => return false,
         }

@@ -16,6 +16,7 @@
 //!
 //! Delay never creates work. `peers` holds each validator's windows, and `round` chooses whom to ask.
 
+mod acceptor_answers;
 mod answers;
 mod attempts;
 mod batcher;

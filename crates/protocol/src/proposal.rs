@@ -12,8 +12,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorumpay_crypto::SignedDigest;
 
 use crate::{
-    Committee, Domain, FinalityProof, Hash, Network, NetworkId, Randomness, Sequence, Signature,
-    Signed, SigningKey, Slot, Statement, Transfer, TransferId,
+    Announcement, Committee, Domain, FinalityProof, Hash, Incarnation, IncarnationVector, Network,
+    NetworkId, Randomness, Sequence, Signature, Signed, SigningKey, Slot, Statement, Transfer,
+    TransferId, ValidatorIndex,
     codec::{self, read_validator_list},
     preflight::PreflightProof,
 };
@@ -103,11 +104,15 @@ pub struct ProposalTerms {
     pub skips_fee_check: bool,
     /// Whether the proposal is for the slot's second instance.
     pub is_decision: bool,
+    /// Set by a device of release 0.5.0, which cannot decode [`AcceptorState::view`].
+    pub omits_view: bool,
 }
 
 impl BorshSerialize for ProposalTerms {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flags = u8::from(self.skips_fee_check) | u8::from(self.is_decision) << 1;
+        let flags = u8::from(self.skips_fee_check)
+            | u8::from(self.is_decision) << 1
+            | u8::from(!self.omits_view) << 2;
         (self.reserved_bytes, self.pause_ms, flags).serialize(writer)
     }
 }
@@ -115,7 +120,7 @@ impl BorshSerialize for ProposalTerms {
 impl BorshDeserialize for ProposalTerms {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (reserved_bytes, pause_ms, flags) = <(_, _, u8)>::deserialize_reader(reader)?;
-        if flags > 0b11 {
+        if flags > 0b111 {
             return Err(codec::build_decode_error(format!("proposal flags {flags} are unknown")));
         }
         Ok(Self {
@@ -123,6 +128,7 @@ impl BorshDeserialize for ProposalTerms {
             pause_ms,
             skips_fee_check: flags & 1 != 0,
             is_decision: flags & 2 != 0,
+            omits_view: flags & 4 == 0,
         })
     }
 }
@@ -274,7 +280,7 @@ fn read_pause_requests(reader: &mut impl io::Read) -> io::Result<Vec<PauseReques
 
 /// One slot at one validator. The account has signed both headers, so a Byzantine validator can invent neither a
 /// ballot nor a transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AcceptorState {
     /// A proposal with the highest ballot that the validator has received.
     pub promised: ProposalHeader,
@@ -283,6 +289,40 @@ pub struct AcceptorState {
     /// The device number and sequence of the validator's longest [`PauseRequest`], which a gateway therefore
     /// cannot remove from a report.
     pub longest_request: Option<(u8, Sequence)>,
+    /// As in a vote, it fences the answers that another validator has lost with its disk. It is absent only for
+    /// [`ProposalTerms::omits_view`].
+    pub view: Option<IncarnationVector>,
+}
+
+/// The last two fields share their tag.
+impl BorshSerialize for AcceptorState {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.longest_request.is_some()) | u8::from(self.view.is_some()) << 1;
+        (self.promised, self.accepted, flags).serialize(writer)?;
+        self.longest_request.iter().try_for_each(|request| request.serialize(writer))?;
+        self.view.iter().try_for_each(|view| view.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for AcceptorState {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (promised, accepted, flags) = <(_, _, u8)>::deserialize_reader(reader)?;
+        if flags > 0b11 {
+            return Err(codec::build_decode_error(format!("acceptor flags {flags} are unknown")));
+        }
+        let longest_request =
+            (flags & 1 != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        let view =
+            (flags & 2 != 0).then(|| IncarnationVector::deserialize_reader(reader)).transpose()?;
+        Ok(Self { promised, accepted, longest_request, view })
+    }
+}
+
+impl Signed<AcceptorState> {
+    /// Returns whether this answer shows a later incarnation of the signer of `other` than that one does.
+    pub fn is_fencing(&self, other: &Self) -> bool {
+        self.body.get_incarnation(other.signer) > other.body.get_incarnation(other.signer)
+    }
 }
 
 impl Statement for AcceptorState {
@@ -291,6 +331,10 @@ impl Statement for AcceptorState {
 }
 
 impl AcceptorState {
+    pub fn get_incarnation(&self, validator: ValidatorIndex) -> Incarnation {
+        self.view.as_ref().map_or(Incarnation(0), |view| view.get_incarnation(validator))
+    }
+
     /// Returns whether an honest validator can have this state after it has received `proposal`.
     fn is_answer_to(&self, proposal: &Proposal) -> bool {
         let is_accepted = self.accepted.is_some_and(|header| header.ballot == proposal.ballot);
@@ -298,6 +342,7 @@ impl AcceptorState {
             self.promised.ballot == proposal.ballot && is_accepted == proposal.transfer.is_some();
         let mut headers = self.accepted.iter().chain([&self.promised]);
         (is_granted || self.promised.ballot > proposal.ballot)
+            && self.view.is_none() == proposal.terms.omits_view
             && headers.all(|header| header.terms.is_decision == proposal.terms.is_decision)
             && self.accepted.is_none_or(|header| {
                 header.transfer_id.is_some() && header.ballot <= self.promised.ballot
@@ -306,20 +351,42 @@ impl AcceptorState {
 }
 
 /// The answers of some validators to one proposal.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AcceptorReport {
-    #[borsh(deserialize_with = "read_validator_list")]
     pub states: Vec<Signed<AcceptorState>>,
     /// The accepted transfer with the highest ballot in `states`, unless the proposal had a transfer.
     /// Without `states`, it is the proposed transfer, which an order of the issuer forbids.
     pub transfer: Option<Arc<ProposedTransfer>>,
     /// The latest one of each device that these validators hold.
-    #[borsh(deserialize_with = "read_pause_requests")]
     pub pause_requests: Vec<PauseRequest>,
     /// In place of the other fields, the proof that a quorum has granted the proposal in a batch: each has promised
     /// its ballot, has accepted its transfer or else none, and holds no pause request. It is transmitted as a preflight's.
-    #[borsh(skip)]
     pub grant: Option<Box<PreflightProof>>,
+    /// In one validator's answer, the signature that proves each entry of its view.
+    pub announcements: Vec<Announcement>,
+}
+
+/// A report without a view has no list of announcements.
+impl BorshSerialize for AcceptorReport {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.states, &self.transfer, &self.pause_requests).serialize(writer)?;
+        if self.has_view() { self.announcements.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for AcceptorReport {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut report = Self {
+            states: read_validator_list(reader)?,
+            transfer: Option::deserialize_reader(reader)?,
+            pause_requests: read_pause_requests(reader)?,
+            ..Self::default()
+        };
+        if report.has_view() {
+            report.announcements = read_validator_list(reader)?;
+        }
+        Ok(report)
+    }
 }
 
 impl AcceptorReport {
@@ -340,7 +407,7 @@ impl AcceptorReport {
                     .is_some_and(|verified| verified.predicate.is_some());
         }
         let signers = BTreeSet::from_iter(self.states.iter().map(|s| s.signer));
-        let bodies = self.states.iter().map(|state| state.body);
+        let bodies = self.states.iter().map(|state| &state.body);
         let headers = bodies.flat_map(|body| body.accepted.into_iter().chain([body.promised]));
         let expected = self.find_highest_accepted().filter(|_| proposal.transfer.is_none());
         let transfer_id =
@@ -351,6 +418,7 @@ impl AcceptorReport {
             && self.transfer.as_ref().is_none_or(|each| *each.get_slot() == proposal.slot)
             && self.states.iter().all(|state| {
                 state.body.is_answer_to(proposal)
+                    && !self.states.iter().any(|other| other.is_fencing(state))
                     && state
                         .body
                         .longest_request
@@ -378,6 +446,10 @@ impl AcceptorReport {
             |request| request,
             |request| request.header.terms.pause_ms,
         );
+    }
+
+    fn has_view(&self) -> bool {
+        self.states.iter().any(|state| state.body.view.is_some())
     }
 
     /// In a verified report, this is the proposal's ballot only if every validator has granted it.

@@ -196,6 +196,7 @@ impl Generator<'_> {
             pause_ms: self.generate_integer() as u16,
             skips_fee_check: self.choose_rarely(4),
             is_decision: self.choose_rarely(4),
+            omits_view: self.choose_rarely(4),
         };
         let openings =
             self.generate_option(|this| this.generate_transfer_for(slot).transfer.into());

@@ -69,17 +69,22 @@ impl Generator<'_> {
             Request::GetHintDemand => Response::HintDemand { needs_hints: self.choose_rarely(2) },
             Request::Propose(signed) => {
                 let promised = signed.compute_header(TEST.network.get_id());
+                let announcements = self.generate_list(Self::generate_announcement);
                 let state = AcceptorState {
                     promised,
                     accepted: self.generate_option(|_| promised),
+                    view: (!promised.terms.omits_view).then(|| {
+                        announcements.iter().map(|each| (each.signer, each.body)).collect()
+                    }),
                     longest_request: self
                         .generate_option(|_| (promised.ballot.nonce[0], Default::default())),
                 };
                 Response::Acceptor(AcceptorReport {
                     states: self.generate_list(|_| {
-                        Self::sign_statement(signer, &signed.proposal.slot, state)
+                        Self::sign_statement(signer, &signed.proposal.slot, state.clone())
                     }),
                     grant: None,
+                    announcements,
                     transfer: signed.proposal.transfer.clone().filter(|_| self.choose_rarely(4)),
                     pause_requests: Vec::from_iter(self.generate_option(|_| PauseRequest {
                         sequence: signed.proposal.slot.sequence,

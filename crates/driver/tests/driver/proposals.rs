@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quorumpay_driver::{DriverConfig, Failure, Operation, Reply};
 use quorumpay_protocol::{
+    Announcement, Incarnation, ValidatorIndex,
     access::AccessError,
     message::{Rejection, Request, Response},
     preflight::ProposalBatch,
@@ -11,7 +12,7 @@ use quorumpay_protocol::{
     testing::TestNetwork,
 };
 
-use quorumpay_testkit::byzantine::PreflightMutation;
+use quorumpay_testkit::byzantine::{PreflightMutation, ResponseMutator};
 
 use crate::{behavior::Behavior, simulation::Simulation};
 
@@ -60,14 +61,81 @@ fn unsupported_proposal_is_not_repeated_and_needs_a_supporting_quorum() {
 #[test]
 fn invented_ballot_is_ignored() {
     let mut simulation = Simulation::new(4);
-    let mutator =
-        quorumpay_testkit::byzantine::ResponseMutator::for_validator(&simulation.cluster.test, 0);
+    let mutator = ResponseMutator::for_validator(&simulation.cluster.test, 0);
     simulation.cluster.get_node(0).interceptor = Some(Box::new(move |request, response| {
         let Request::Propose(mut signed) = request.clone() else { return Some(response) };
         signed.proposal.ballot.round = u64::MAX;
         mutator.forge_response(&Request::Propose(signed))
     }));
     assert_eq!(count_acceptors(&mut simulation), Ok(3));
+}
+
+/// Returns the signers of a valid report, if validator 0 sends `answer` before or after the others.
+fn list_signers(simulation: &mut Simulation, answer: AcceptorReport, is_first: bool) -> Vec<u8> {
+    simulation.set_round_trip(0..4, 20);
+    simulation.set_round_trip(0..1, if is_first { 2 } else { 100 });
+    simulation.cluster.get_node(0).interceptor =
+        Some(Box::new(move |_, _| Some(Response::Acceptor(answer.clone()))));
+    let signed = sign_proposal(simulation, 0);
+    let tag = simulation
+        .submit_operation(Operation::Propose { signed: signed.clone(), awaits_all: true });
+    simulation.run_until_idle();
+    let Reply::Acceptors(report) = simulation.get_reply(tag) else { panic!("no quorum") };
+    assert!(report.verify(&simulation.cluster.test.network, &signed.proposal, 3));
+    let mut signers = Vec::from_iter(report.states.iter().map(|state| state.signer.0));
+    signers.sort_unstable();
+    signers
+}
+
+fn fetch_answer(simulation: &mut Simulation, signed: Box<SignedProposal>) -> AcceptorReport {
+    match simulation.cluster.send_intercepted_request(0, Request::Propose(signed)) {
+        Some(Response::Acceptor(answer)) => answer,
+        response => panic!("unexpected {response:?}"),
+    }
+}
+
+#[test]
+fn answer_from_before_a_recovery_is_dropped() {
+    for is_first in [true, false] {
+        let mut simulation = Simulation::new(4);
+        let signed = sign_proposal(&simulation, 0);
+        let answer = fetch_answer(&mut simulation, signed);
+        simulation.cluster.replace_disks(0, &[]);
+        assert_eq!(list_signers(&mut simulation, answer, is_first), [1, 2, 3]);
+    }
+}
+
+#[test]
+fn invented_view_fences_no_answer() {
+    for is_first in [true, false] {
+        let mut simulation = Simulation::new(4);
+        let signed = sign_proposal(&simulation, 0);
+        let slot = signed.proposal.slot;
+        let mut answer = fetch_answer(&mut simulation, signed);
+        let mut state = answer.states[0].body.clone();
+        state.view = Some((1..4).map(|index| (ValidatorIndex(index), Incarnation(2))).collect());
+        let mutator = ResponseMutator::for_validator(&simulation.cluster.test, 0);
+        answer.states = vec![mutator.sign_statement(&slot, state)];
+        answer.announcements = vec![Announcement {
+            signer: ValidatorIndex(1),
+            ..mutator.sign_statement(&(), Incarnation(2))
+        }];
+        assert_eq!(list_signers(&mut simulation, answer, is_first), [1, 2, 3]);
+    }
+}
+
+#[test]
+fn only_a_proposal_of_release_0_5_is_answered_without_a_view() {
+    let mut simulation = Simulation::new(4);
+    simulation.cluster.replace_disks(0, &[]);
+    let network = simulation.cluster.test.network.clone();
+    let current = sign_proposal(&simulation, 0).proposal;
+    let earlier =
+        Proposal { terms: ProposalTerms { omits_view: true, ..current.terms }, ..current.clone() };
+    let signed = earlier.clone().sign(network.get_id(), &TestNetwork::derive_account_key(0));
+    let answer = fetch_answer(&mut simulation, signed.into());
+    assert_eq!(answer.states[0].body.view, None);
+    assert!(answer.verify(&network, &earlier, 1) && !answer.verify(&network, &current, 1));
 }
 
 #[test]

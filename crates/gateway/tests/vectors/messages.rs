@@ -50,8 +50,13 @@ const HEARTBEAT: Heartbeat = Heartbeat {
         2, 0, 0, 0, 0, 0, 0, 0, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4,
     ])),
 };
-const TERMS: ProposalTerms =
-    ProposalTerms { reserved_bytes: 300, pause_ms: 500, skips_fee_check: true, is_decision: false };
+const TERMS: ProposalTerms = ProposalTerms {
+    reserved_bytes: 300,
+    pause_ms: 500,
+    skips_fee_check: true,
+    is_decision: false,
+    omits_view: true,
+};
 const BALLOT: Ballot = Ballot { round: 2, nonce: [3; 16] };
 const STATE: AccountState =
     AccountState { balance: Amount(300), next_sequence: Sequence(1), credit_count: 2 };
@@ -248,10 +253,12 @@ fn build_acceptor_report(signed: &SignedTransfer) -> AcceptorReport {
         promised: header,
         accepted: Some(header),
         longest_request: Some((BALLOT.nonce[0], Sequence(1))),
+        view: None,
     })];
     let pause_requests = vec![PauseRequest { sequence: Sequence(1), header }];
     AcceptorReport {
         grant: None,
+        announcements: Vec::new(),
         states,
         transfer: Some(ProposedTransfer::new_payment(signed.transfer.clone())),
         pause_requests,

@@ -201,6 +201,7 @@ impl ResponseMutator {
                     promised,
                     accepted: promised.transfer_id.map(|_| promised),
                     longest_request: None,
+                    view: (!promised.terms.omits_view).then(Default::default),
                 };
                 let states = vec![self.sign_statement(&signed.proposal.slot, state)];
                 Response::Acceptor(AcceptorReport { states, ..AcceptorReport::default() })

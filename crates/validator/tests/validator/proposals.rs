@@ -98,14 +98,17 @@ fn recovery_adopts_no_proposal_without_its_owners_signature() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a forgotten acceptance counts in a quorum")]
-fn known_issue_answer_outlasts_the_recovery_of_its_signer() {
+fn answer_counts_in_no_quorum_after_the_recovery_of_its_signer() {
     let mut cluster = Cluster::start(4, 1);
-    let (proposal, mut report) = send_proposal(&mut cluster, 0, (0, false), 2, true);
+    let send_acceptance =
+        |cluster: &mut _, validator| send_proposal(cluster, validator, (0, false), 2, true);
+    let (proposal, forgotten) = send_acceptance(&mut cluster, 0);
     cluster.wipe_and_recover(0, &[1, 2]);
-    for validator in [1, 2] {
-        report.merge_report(send_proposal(&mut cluster, validator, (0, false), 2, true).1);
+    let current = send_acceptance(&mut cluster, 0).1;
+    for (mut report, is_quorum) in [(forgotten, false), (current, true)] {
+        for validator in [1, 2] {
+            report.merge_report(send_acceptance(&mut cluster, validator).1);
+        }
+        assert_eq!(report.verify(&cluster.test.network, &proposal, 3), is_quorum);
     }
-    let is_quorum = report.verify(&cluster.test.network, &proposal, 3);
-    assert!(!is_quorum, "known issue: a forgotten acceptance counts in a quorum");
 }

@@ -48,6 +48,9 @@ pub(crate) fn record_proposal(
     let pause_requests = context.ledger.list_pause_requests(&slot.sender, context.now);
     let longest_request = (pause_requests.iter().max_by_key(|each| each.header.terms.pause_ms))
         .map(|request| (request.get_device_number(), request.sequence));
+    let incarnations = Some(context.ledger.get_incarnations()).filter(|_| !header.terms.omits_view);
+    let (view, announcements) =
+        incarnations.map(|each| (each.get_view(), each.get_announcements())).unzip();
     server.queue_query_after_commit(context, permit, move |_| {
         let report = entry.map(|entry| AcceptorReport {
             states: vec![signer.sign_statement(
@@ -56,11 +59,13 @@ pub(crate) fn record_proposal(
                     promised: entry.promised,
                     accepted: entry.accepted,
                     longest_request,
+                    view,
                 },
             )],
             transfer: entry.transfer.clone().filter(|_| header.transfer_id.is_none()),
             pause_requests,
             grant: None,
+            announcements: announcements.unwrap_or_default(),
         });
         Ok(Response::Acceptor(report.unwrap_or(refusal)))
     });
