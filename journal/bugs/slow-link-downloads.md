@@ -34,7 +34,7 @@ By calculation; fast links were not timed. No encoding changes.
 
 If the peers' archives reach back less far than a download takes, each download needs another, and the validator advances without becoming current. Holding the records
 would let any peer override `archive_limit_bytes`. The expected failure is `known_issue_validator_stays_behind_if_archive_limits_hold_less_than_a_download`.
-A peer that keeps requesting another checkpoint takes the one open file, and a restart still discards a download (`known_issue_restart_discards_a_download`; no fix was tried).
+A restart and another peer's requests also ended a download, which [was fixed later](restart-discards-a-download.md).
 
 ### A failed attempt: holding the records
 

@@ -12,4 +12,4 @@ mod writer;
 pub use error::{CheckpointError, Result};
 pub use file::CheckpointFile;
 pub use store::CheckpointStore;
-pub use writer::{CheckpointWriter, UncertifiedFile};
+pub use writer::{CheckpointWriter, PartialDownload, UncertifiedFile};

@@ -3,7 +3,7 @@
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
-    io,
+    io, mem,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -13,35 +13,41 @@ use std::{
 
 use parking_lot::Mutex;
 use quorumpay_protocol::{
-    Committee, StateRoot,
+    Committee, StateRoot, ValidatorIndex,
     checkpoint::{CheckpointCertificate, Chunk},
 };
 use quorumpay_storage::{Disk, OpenMode, overwrite_damaged_bytes, remove_if_present};
 
 use crate::{
-    CheckpointError, CheckpointFile, CheckpointWriter, Result, UncertifiedFile, layout::Footer,
+    CheckpointError, CheckpointFile, CheckpointWriter, PartialDownload, Result, UncertifiedFile,
+    layout::Footer, writer::read_download_header,
 };
 
 const NAME_PREFIX: &str = "checkpoint.";
 const TEMPORARY_SUFFIX: &str = ".tmp";
+/// An interrupted download, until it is resumed, another starts, or a checkpoint is stored.
+const DOWNLOAD_NAME: &str = "checkpoint.download.tmp";
 /// A download that starts just before a new checkpoint is certified has an interval to finish.
 const RETAINED_COUNT: usize = 2;
 /// A download has ended after this long without a request. At 2 Mbit/s, a relay asks each of 39 peers every 100 s.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_mins(4);
 
+/// Beyond the first, the removed files that stay open take at most this fraction of the free space.
+const FREE_SPACE_FACTOR: u64 = 8;
+
 /// What lets a download continue after its file is removed.
 #[derive(Default)]
 struct Downloads {
     now: Duration,
-    /// By transfer count, when a chunk of that checkpoint was last requested.
-    request_times: BTreeMap<u64, Duration>,
-    /// The open handle keeps its blocks on the disk.
-    removed_file: Option<Arc<CheckpointFile>>,
+    /// For each operator, the transfer count of the checkpoint that it has last requested, and when.
+    requests: BTreeMap<Option<ValidatorIndex>, (u64, Duration)>,
+    /// The open handles keep their blocks on the disk.
+    removed_files: Vec<Arc<CheckpointFile>>,
 }
 
 impl Downloads {
-    fn get_request_time(&self, file: &CheckpointFile) -> Option<Duration> {
-        self.request_times.get(&file.get_checkpoint().transfer_count).copied()
+    fn is_requested(&self, file: &CheckpointFile) -> bool {
+        self.requests.values().any(|(count, _)| *count == file.get_checkpoint().transfer_count)
     }
 }
 
@@ -59,12 +65,17 @@ pub struct CheckpointStore {
 }
 
 impl CheckpointStore {
-    /// Removes unfinished files, and skips those that are damaged or belong to another network.
+    /// Removes unfinished files except one download, and skips those that are damaged or belong to another network.
     pub fn open(disk: Arc<dyn Disk>, committee: &Committee) -> io::Result<Self> {
         let (mut files, mut damaged_names) = (Vec::new(), Vec::new());
         for name in disk.list_files()?.iter().filter(|name| name.starts_with(NAME_PREFIX)) {
             if name.ends_with(TEMPORARY_SUFFIX) {
-                disk.remove_file(name)?;
+                let file = disk.open_file(name, OpenMode::Read);
+                if !file.is_ok_and(|file| read_download_header(&*file).is_some()) {
+                    disk.remove_file(name)?;
+                } else if name != DOWNLOAD_NAME {
+                    disk.rename_file(name, DOWNLOAD_NAME)?;
+                }
                 continue;
             }
             match CheckpointFile::open(&*disk, name, committee) {
@@ -99,33 +110,36 @@ impl CheckpointStore {
         self.files.lock().iter().find(|file| file.get_checkpoint().root == *root).cloned()
     }
 
-    /// [`Self::find_file`] for a client's download, which also finds the one removed file that is still open.
-    pub fn find_file_to_serve(&self, root: &StateRoot) -> Option<Arc<CheckpointFile>> {
-        let Downloads { now, request_times, removed_file } = &mut *self.downloads.lock();
-        let removed = removed_file.as_ref().filter(|file| file.get_checkpoint().root == *root);
+    /// [`Self::find_file`] for a download by a delegate of `operator`, or else by a gateway. It also finds the removed
+    /// files that are still open.
+    pub fn find_file_to_serve(
+        &self,
+        root: &StateRoot,
+        operator: Option<ValidatorIndex>,
+    ) -> Option<Arc<CheckpointFile>> {
+        let Downloads { now, requests, removed_files } = &mut *self.downloads.lock();
+        let removed = removed_files.iter().find(|file| file.get_checkpoint().root == *root);
         let file = self.find_file(root).or_else(|| removed.cloned())?;
-        request_times.insert(file.get_checkpoint().transfer_count, *now);
+        requests.insert(operator, (file.get_checkpoint().transfer_count, *now));
         Some(file)
     }
 
-    /// Advances the monotonic time by which downloads time out.
-    pub fn set_time(&self, now: Duration) {
+    /// Advances the monotonic time by which downloads time out, and stops serving the removed files without a
+    /// download. Dropping the result frees their blocks.
+    pub fn take_unused_files(&self, now: Duration) -> Vec<Arc<CheckpointFile>> {
         let mut downloads = self.downloads.lock();
         downloads.now = now;
-        downloads.request_times.retain(|_, time| now < *time + DOWNLOAD_TIMEOUT);
+        downloads.requests.retain(|_, (_, time)| now < *time + DOWNLOAD_TIMEOUT);
+        let (requested, unused) = mem::take(&mut downloads.removed_files)
+            .into_iter()
+            .partition(|file| downloads.is_requested(file));
+        downloads.removed_files = requested;
+        unused
     }
 
-    pub fn is_serving_removed_file(&self) -> bool {
-        let downloads = self.downloads.lock();
-        downloads
-            .removed_file
-            .as_ref()
-            .is_some_and(|file| downloads.get_request_time(file).is_some())
-    }
-
-    /// Stops serving the removed file. Dropping the result frees its blocks.
-    pub fn take_removed_file(&self) -> Option<Arc<CheckpointFile>> {
-        self.downloads.lock().removed_file.take()
+    /// Stops serving all removed files. Dropping the result frees their blocks.
+    pub fn take_removed_files(&self) -> Vec<Arc<CheckpointFile>> {
+        mem::take(&mut self.downloads.lock().removed_files)
     }
 
     pub fn get_free_bytes(&self) -> io::Result<u64> {
@@ -167,16 +181,41 @@ impl CheckpointStore {
     }
 
     pub fn create_writer(&self) -> Result<CheckpointWriter> {
-        let number = self.writer_count.fetch_add(1, Relaxed);
-        CheckpointWriter::create(
-            self.disk.clone(),
-            format!("{NAME_PREFIX}{number}{TEMPORARY_SUFFIX}"),
-        )
+        CheckpointWriter::create(self.disk.clone(), self.choose_temporary_name())
+    }
+
+    /// Returns a writer whose chunks [`Self::resume_download`] finds after a restart.
+    pub fn start_download(&self, certificate: &CheckpointCertificate) -> Result<CheckpointWriter> {
+        self.remove_download()?;
+        let mut writer = self.create_writer()?;
+        writer.start_download(certificate).map(|()| writer)
+    }
+
+    /// Verifies and returns the download that the last restart has interrupted, once.
+    pub fn resume_download(&self, committee: &Committee) -> Result<Option<PartialDownload>> {
+        let name = self.choose_temporary_name();
+        match self.disk.rename_file(DOWNLOAD_NAME, &name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        }
+        CheckpointWriter::resume_download(self.disk.clone(), name, committee)
+    }
+
+    /// Frees the space of the download that the last restart has interrupted.
+    pub fn remove_download(&self) -> io::Result<()> {
+        match remove_if_present(&*self.disk, DOWNLOAD_NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    fn choose_temporary_name(&self) -> String {
+        format!("{NAME_PREFIX}{}{TEMPORARY_SUFFIX}", self.writer_count.fetch_add(1, Relaxed))
     }
 
     /// Durably stores `rows` with their `certificate`, which the caller has verified, in place of any
-    /// file with the same rows. It then removes all but the two newest files. Of the removed files
-    /// that are being downloaded, the one with the latest request stays open.
+    /// file with the same rows. It then removes all but the two newest files. A removed file
+    /// that is being downloaded stays open, but a further one only while the disk has ample free space.
     pub fn insert_file(
         &self,
         rows: UncertifiedFile,
@@ -193,18 +232,20 @@ impl CheckpointStore {
         let obsolete = files.split_off(files.len().min(RETAINED_COUNT));
         let oldest_name =
             files.get(RETAINED_COUNT - 1).map(|file| file.name.clone()).unwrap_or_default();
+        let spare_count = self.disk.get_free_bytes()? / file.file.get_length()? / FREE_SPACE_FACTOR;
         let mut downloads = self.downloads.lock();
-        let removed_earlier = downloads.removed_file.take();
-        downloads.removed_file = (obsolete.iter().chain(&removed_earlier))
-            .filter_map(|file| Some((downloads.get_request_time(file)?, file)))
-            .max_by_key(|(request_time, _)| *request_time)
-            .map(|(_, file)| file.clone());
+        for file in &obsolete {
+            if downloads.is_requested(file) && downloads.removed_files.len() as u64 <= spare_count {
+                downloads.removed_files.push(file.clone());
+            }
+        }
         *self.files.lock() = files;
         drop(downloads);
         let damaged = self.damaged_names.iter().filter(|name| **name < oldest_name);
         for name in obsolete.iter().map(|file| &file.name).chain(damaged) {
             remove_if_present(&*self.disk, name)?;
         }
+        self.remove_download()?;
         Ok(file)
     }
 }

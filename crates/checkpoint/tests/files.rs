@@ -8,12 +8,12 @@ use quorumpay_protocol::{
     checkpoint::{CHUNK_ROWS, Row},
     testing::TestNetwork,
 };
-use quorumpay_storage::{Disk, MemoryMachine, OpenMode};
+use quorumpay_storage::{Disk, MemoryDisk, MemoryMachine, OpenMode};
 
 struct Fixture {
     test: TestNetwork,
     machine: MemoryMachine,
-    disk: Arc<dyn Disk>,
+    disk: Arc<MemoryDisk>,
 }
 
 impl Fixture {
@@ -182,21 +182,72 @@ fn removed_file_is_served_only_while_it_is_being_downloaded() {
         fixture.insert_rows(&store, &build_rows(row_count)).unwrap().get_checkpoint().root
     };
     let [downloaded, unused] = [1, 2].map(insert_checkpoint);
-    store.find_file_to_serve(&downloaded).unwrap();
+    store.find_file_to_serve(&downloaded, None).unwrap();
     for row_count in 3..6 {
         insert_checkpoint(row_count);
         assert_eq!(
-            store.find_file_to_serve(&downloaded).unwrap().read_rows(0).unwrap(),
+            store.find_file_to_serve(&downloaded, None).unwrap().read_rows(0).unwrap(),
             build_rows(1)
         );
     }
-    assert!(store.find_file_to_serve(&unused).is_none());
+    assert!(store.find_file_to_serve(&unused, None).is_none());
     assert_eq!(
         (list_transfer_counts(&store), fixture.disk.list_files().unwrap().len()),
         (vec![5, 4], 2)
     );
 
-    assert!(store.is_serving_removed_file());
-    store.set_time(Duration::from_mins(4));
-    assert!(!store.is_serving_removed_file());
+    assert!(store.take_unused_files(Duration::from_mins(3)).is_empty());
+    assert_eq!(store.take_unused_files(Duration::from_mins(4)).len(), 1);
+    assert!(store.find_file_to_serve(&downloaded, None).is_none());
+}
+
+#[test]
+fn each_operator_keeps_one_removed_file_open_while_the_disk_has_ample_space() {
+    for (free_bytes, expected) in
+        [(None, [true, false, true]), (Some(1 << 14), [true, false, false])]
+    {
+        let fixture = Fixture::new(1);
+        let store = fixture.open_store();
+        let mut roots = Vec::new();
+        for (row_count, operator) in (100..).zip([Some(0), Some(1), Some(1), None, None]) {
+            fixture
+                .disk
+                .set_capacity(free_bytes.map(|bytes| fixture.disk.get_used_bytes() + bytes));
+            let root =
+                fixture.insert_rows(&store, &build_rows(row_count)).unwrap().get_checkpoint().root;
+            store.find_file_to_serve(&root, operator.map(quorumpay_protocol::ValidatorIndex));
+            roots.push(root);
+        }
+        let actual = [0, 1, 2].map(|index| store.find_file_to_serve(&roots[index], None).is_some());
+        assert_eq!(actual, expected);
+    }
+}
+
+#[test]
+fn interrupted_download_keeps_its_chunks_before_the_first_damaged_one() {
+    let (source, fixture) = (Fixture::new(1), Fixture::new(2));
+    let expected =
+        source.insert_rows(&source.open_store(), &build_rows(2 * CHUNK_ROWS + 1)).unwrap();
+    let (certificate, checkpoint) = (expected.get_certificate(), expected.get_checkpoint());
+    let mut writer = fixture.open_store().start_download(certificate).unwrap();
+    for index in [2, 0] {
+        writer.insert_chunk(checkpoint, &expected.read_chunk(index).unwrap()).unwrap();
+    }
+    writer.keep_file();
+    drop(writer);
+    fixture.disk.corrupt_byte("checkpoint.0.tmp", 100_000);
+
+    drop(fixture.open_store());
+    let (store, committee) = (fixture.open_store(), fixture.test.network.get_committee());
+    let mut resumed = store.resume_download(committee).unwrap().unwrap();
+    assert_eq!(Vec::from_iter(resumed.chunks.into_keys()), [2]);
+    assert!(store.resume_download(committee).unwrap().is_none());
+    for index in 0..3 {
+        resumed.writer.insert_chunk(checkpoint, &expected.read_chunk(index).unwrap()).unwrap();
+    }
+    store.insert_file(resumed.writer.finish().unwrap(), resumed.certificate).unwrap();
+    let actual = &fixture.open_store().list_files()[0];
+    for index in 0..3 {
+        assert_eq!(actual.read_rows(index).unwrap(), expected.read_rows(index).unwrap());
+    }
 }

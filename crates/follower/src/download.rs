@@ -77,6 +77,11 @@ impl CheckpointDownload {
         }
     }
 
+    /// Precedes the first fetch, and omits a chunk that the sink already has.
+    pub fn skip_chunk(&mut self, index: u32) {
+        self.unrequested.remove(&index);
+    }
+
     pub fn get_checkpoint(&self) -> &Checkpoint {
         &self.checkpoint
     }

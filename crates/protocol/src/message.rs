@@ -17,8 +17,8 @@ use crate::{
     SignedTransfer, Slot, StateRoot, Statement, Vote,
     access::{AccessError, Delegation, SlotQuery},
     checkpoint::{
-        CheckpointCertificate, CheckpointInput, CheckpointProgress, CheckpointTask, Chunk,
-        CutAnswer, CutQuery, SyncInput, SyncStatus,
+        Checkpoint, CheckpointCertificate, CheckpointInput, CheckpointProgress, CheckpointTask,
+        Chunk, CutAnswer, CutQuery, SyncInput, SyncStatus,
     },
     codec::{self, read_list, read_position, read_validator_list},
     compact::CompactRecord,
@@ -332,6 +332,8 @@ pub enum Response {
     KeyAttestation(Box<Signed<KeyAttestation>>),
     /// The key of each change that the validator has, ascending.
     ChangedKeys(#[borsh(deserialize_with = "read_list")] Vec<KeyId>),
+    /// The checkpoint that the validator is receiving, and those of its first 4,096 chunks that it has.
+    Download(Option<(Checkpoint, IndexSet)>),
 }
 
 impl CutQuery {

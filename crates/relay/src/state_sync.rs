@@ -43,6 +43,7 @@ pub(crate) enum RequestKind {
     List,
     Poll(u64),
     Start(Checkpoint),
+    Resume,
     Fetch(u64, ChunkFetch),
     Submit(u64, ChunkFetch),
 }
@@ -81,6 +82,8 @@ pub(crate) struct StateSync {
     /// When the download started, or last stored a chunk.
     progress_time: Duration,
     is_starting: bool,
+    /// Whether the own validator has answered [`SyncInput::Resume`] on the present connection.
+    has_resumed: bool,
     /// Whether the validator has refused the last records since its newest checkpoint for lack of space.
     is_disk_full: bool,
     start_backoff: BackoffTimer,
@@ -100,6 +103,7 @@ impl StateSync {
             download_serial: 0,
             progress_time: Duration::ZERO,
             is_starting: false,
+            has_resumed: false,
             is_disk_full: false,
             start_backoff: BackoffTimer::new(START_BACKOFF),
         }
@@ -135,6 +139,7 @@ impl StateSync {
     ) {
         let source = &mut self.sources[usize::from(validator)];
         *source = Source { served_root: source.served_root, ..Source::default() };
+        self.has_resumed &= validator != context.own_validator;
         self.update_available(context);
     }
 
@@ -186,6 +191,9 @@ impl StateSync {
         {
             self.is_starting = true;
             self.start_backoff.record_failure(context.timer.now);
+            if !self.has_resumed {
+                return send_input(context, SyncInput::Resume, RequestKind::Resume);
+            }
             let kind = RequestKind::Start(certificate.checkpoint);
             send_input(context, SyncInput::Start(Arc::unwrap_or_clone(certificate)), kind);
         }
@@ -264,6 +272,7 @@ impl StateSync {
                     self.replace_download(None);
                 }
             }
+            RequestKind::Resume => self.resume_download(context, response),
             RequestKind::Fetch(serial, _) | RequestKind::Submit(serial, _)
                 if serial != self.download_serial => {}
             RequestKind::Fetch(_, fetch) if response == Some(Response::Chunk(None)) => {
@@ -287,6 +296,22 @@ impl StateSync {
                 let is_stored = self.handle_status(response);
                 self.finish_fetch(context.timer.now, fetch, is_stored);
             }
+        }
+    }
+
+    fn resume_download<K>(&mut self, context: &Context<K>, response: Option<Response>) {
+        (self.is_starting, self.progress_time) = (false, context.timer.now);
+        let Some(Response::Download(progress)) = response else { return };
+        self.has_resumed = true;
+        self.start_backoff.reset();
+        let Some((checkpoint, stored_indexes)) = progress else { return };
+        let mut download = CheckpointDownload::new(checkpoint, context.network.get_committee());
+        stored_indexes.iter().for_each(|index| download.skip_chunk(index as u32));
+        self.replace_download(Some(download));
+        // A peer may still serve it although it lists newer ones.
+        for (index, source) in self.sources.iter_mut().enumerate() {
+            source.served_root =
+                (index != usize::from(context.own_validator)).then_some(checkpoint.root);
         }
     }
 

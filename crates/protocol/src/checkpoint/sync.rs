@@ -12,6 +12,8 @@ pub enum SyncInput {
     Start(CheckpointCertificate),
     /// A chunk of the target. The validator installs that once it has all chunks, in any order.
     Chunk(Chunk),
+    /// Continues the download that a restart has interrupted. Answered by [`crate::message::Response::Download`].
+    Resume,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

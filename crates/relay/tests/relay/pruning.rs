@@ -781,3 +781,22 @@ fn known_issue_explicit_limit_deletes_the_only_copies_of_a_certificate() {
         "known issue: an explicit limit deletes the only certificate"
     );
 }
+
+#[test]
+fn interrupted_download_is_removed_from_a_full_disk() {
+    let mut cluster = start_cluster(4, 4);
+    cluster.stop_relay(3);
+    let state = AccountState { next_sequence: Sequence(1), ..AccountState::default() };
+    let certificate =
+        cluster.test.certify_rows(&[Row { address: TestNetwork::derive_address(0), state }]);
+    cluster.send_request(3, Role::Relay, Request::Sync(SyncInput::Start(certificate)));
+    cluster.stop_validator(3);
+    cluster.start_validator(3);
+    for is_full in [false, true] {
+        let disk = cluster.nodes[3].archive.clone();
+        disk.set_capacity(is_full.then(|| disk.get_used_bytes()));
+        cluster.now += Duration::from_secs(1);
+        cluster.get_node(3).poll_replies();
+        assert_eq!(disk.save_image().contains_key("checkpoint.download.tmp"), !is_full);
+    }
+}

@@ -141,8 +141,7 @@ fn download_that_outlasts_many_checkpoints_suffices_while_peers_have_the_later_r
 }
 
 #[test]
-#[should_panic(expected = "known issue: another peer takes the one open checkpoint file")]
-fn known_issue_requests_for_other_checkpoints_restart_a_slow_download() {
+fn requests_for_other_checkpoints_do_not_restart_a_slow_download() {
     let mut cluster = start_slow_download(6);
     for _ in 0..20 {
         for index in 0..3 {
@@ -153,11 +152,7 @@ fn known_issue_requests_for_other_checkpoints_restart_a_slow_download() {
         }
         add_checkpoints(&mut cluster, 0..3, 1);
     }
-    assert_eq!(
-        get_ranks(&mut cluster, 3).1,
-        6,
-        "known issue: another peer takes the one open checkpoint file"
-    );
+    assert_eq!(get_ranks(&mut cluster, 3).1, 6);
 }
 
 #[test]
@@ -179,19 +174,32 @@ fn known_issue_validator_stays_behind_if_archive_limits_hold_less_than_a_downloa
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restart discards the downloaded chunks")]
-fn known_issue_restart_discards_a_download() {
-    let mut cluster = start_slow_download(6);
-    let count_missing_chunks =
-        |cluster: &mut Cluster| cluster.get_statistics(3).missing_chunk_count;
-    cluster.wait_until(30 * SECOND, |cluster| (1..4).contains(&count_missing_chunks(cluster)));
-    let cursors = cluster.stop_relay(3);
-    cluster.start_relay(3, &cursors);
-    cluster.wait_until(30 * SECOND, |cluster| count_missing_chunks(cluster) > 0);
-    assert!(
-        count_missing_chunks(&mut cluster) < 4,
-        "known issue: a restart discards the downloaded chunks"
-    );
+fn download_continues_after_a_restart_of_the_relay_or_the_validator() {
+    for (restarts_relay, restarts_validator) in [(true, false), (false, true), (true, true)] {
+        let mut cluster = start_slow_download(6);
+        let count_missing_chunks =
+            |cluster: &mut Cluster| cluster.get_statistics(3).missing_chunk_count;
+        // The peers no longer list the checkpoint.
+        add_checkpoints(&mut cluster, 0..3, 3);
+        cluster.wait_until(30 * SECOND, |cluster| (1..4).contains(&count_missing_chunks(cluster)));
+        let missing_count = count_missing_chunks(&mut cluster);
+        if restarts_validator {
+            cluster.nodes[3].machine.power_cycle();
+            cluster.stop_validator(3);
+            cluster.start_validator(3);
+        }
+        if restarts_relay {
+            let cursors = cluster.stop_relay(3);
+            cluster.start_relay(3, &cursors);
+        }
+        cluster.wait_until(40 * SECOND, |cluster| {
+            assert!(count_missing_chunks(cluster) <= missing_count);
+            get_ranks(cluster, 3).1 == 6
+        });
+        cluster.wait_until_applied(10 * SECOND, 0..4, 15);
+        let names = cluster.nodes[3].archive.list_files().unwrap();
+        assert!(!names.iter().any(|name| name == "checkpoint.download.tmp"), "{names:?}");
+    }
 }
 
 #[test]

@@ -16,7 +16,7 @@ use super::{
         batches::{UnsignedVote, VerifiedBatch},
         certificates::{PendingImport, VerifiedRecord},
         checkpoint_builder::CheckpointResult,
-        download::DownloadResult,
+        download::{DownloadResult, ResumedDownload},
     },
 };
 
@@ -71,7 +71,10 @@ pub struct Completion(pub(super) TrafficClass, pub(super) JobResult);
 
 impl Completion {
     pub fn is_checkpoint_step(&self) -> bool {
-        matches!(self.1, JobResult::Checkpoint(_) | JobResult::Download(..))
+        matches!(
+            self.1,
+            JobResult::Checkpoint(_) | JobResult::Download(..) | JobResult::ResumedDownload(..)
+        )
     }
 }
 
@@ -90,6 +93,7 @@ pub(crate) enum JobResult {
     Resume(Task),
     Checkpoint(CheckpointResult),
     Download(AdmissionPermit, DownloadResult),
+    ResumedDownload(AdmissionPermit, Option<ResumedDownload>),
     /// The result of a job of the archive server, its client, and the bytes that it has read.
     Query(Box<JobResult>, ClientId, usize),
     /// Votes whose locks are durable at the barrier.

@@ -135,7 +135,9 @@ pub(crate) fn get_request_policy(request: &Request) -> RequestPolicy {
         },
         Request::Sync(input) => match input {
             SyncInput::Poll => (OwnRelay, Query, AnyPhase, Reads),
-            SyncInput::Start(_) | SyncInput::Chunk(_) => (OwnRelay, Query, AnyPhase, Downloads),
+            SyncInput::Start(_) | SyncInput::Chunk(_) | SyncInput::Resume => {
+                (OwnRelay, Query, AnyPhase, Downloads)
+            }
         },
         Request::DoubleSigning(request) => match request {
             DoubleSigningRequest::SignHeartbeat(_) => (Delegates, Query, AnyPhase, Reads),

@@ -11,6 +11,7 @@ use quorumpay_ledger::{InstallationPlan, Ledger};
 use quorumpay_protocol::{
     ArchivePosition, CheckpointRank,
     checkpoint::{Checkpoint, Row, SyncInput, SyncStatus},
+    limits::MAX_BATCH_TRANSFERS,
     message::{Rejection, Response},
 };
 
@@ -21,7 +22,7 @@ use crate::machine::{
     job::{Job, JobResult},
     work::{
         archives::Archives,
-        download::{DownloadFile, DownloadResult, DownloadStep},
+        download::{DownloadFile, DownloadResult, DownloadStep, ResumedDownload},
     },
 };
 
@@ -51,11 +52,20 @@ pub(crate) struct CheckpointReceiver {
     archives: Archives,
     download: Option<Download>,
     pub failed_installation_count: u64,
+    /// Whether a job verifies the file of an interrupted download.
+    is_resuming: bool,
+}
+
+/// The next start resumes the download.
+impl Drop for CheckpointReceiver {
+    fn drop(&mut self) {
+        self.download.iter().for_each(|download| download.file.keep_file());
+    }
 }
 
 impl CheckpointReceiver {
     pub fn new(archives: Archives) -> Self {
-        Self { archives, download: None, failed_installation_count: 0 }
+        Self { archives, download: None, failed_installation_count: 0, is_resuming: false }
     }
 
     /// A relay that gives up or restarts sends nothing more, so this also runs periodically.
@@ -97,8 +107,47 @@ impl CheckpointReceiver {
                 let file = download.file.clone();
                 start_job(context, permit, move || file.insert_chunk(&chunk));
             }
+            (SyncInput::Resume, _) if self.is_resuming => {
+                context.outbox.reject_request(context.now, permit, Rejection::Overloaded)
+            }
+            (SyncInput::Resume, Some(_)) => self.resume_download(context, permit, None),
+            (SyncInput::Resume, None) => {
+                self.is_resuming = true;
+                let (store, network) =
+                    (self.archives.checkpoints.clone(), context.signer.network.clone());
+                context.outbox.start_job(Job::new(permit.class, move || {
+                    JobResult::ResumedDownload(permit, DownloadFile::resume(&store, &network))
+                }));
+            }
             _ => self.send_status(context, permit),
         }
+    }
+
+    /// Takes the result of [`DownloadFile::resume`], and tells the relay which chunks are stored.
+    pub fn resume_download(
+        &mut self,
+        context: &mut Context,
+        permit: AdmissionPermit,
+        resumed: Option<ResumedDownload>,
+    ) {
+        self.is_resuming = false;
+        if let Some((file, chunks)) = resumed {
+            tracing::info!(chunk_count = chunks.len(), "resuming the download of a checkpoint");
+            let is_included = chunks.values().all(|rows| context.ledger.includes_rows(rows));
+            let download =
+                Download { file, chunks, is_included, is_stored: false, chunk_time: context.now };
+            drop_on_worker(context, self.download.replace(download));
+            self.drop_useless_download(context);
+        }
+        let progress = self.download.as_mut().map(|download| {
+            download.chunk_time = context.now;
+            let indexes = download.chunks.keys().map(|index| *index as usize);
+            (
+                download.get_checkpoint(),
+                indexes.take_while(|index| *index < MAX_BATCH_TRANSFERS).collect(),
+            )
+        });
+        context.outbox.queue_reply_after_commit(permit, Response::Download(progress));
     }
 
     pub fn handle_step(

@@ -507,6 +507,9 @@ impl Validator {
                 self.scheduler.push_records(permit, Some(vec![Some(*record)]));
             }
             JobResult::ArchivedIds(ids) => recovery.add_archived_ids(ids),
+            JobResult::ResumedDownload(permit, resumed) => {
+                self.checkpoint_receiver.resume_download(context, permit, resumed)
+            }
             JobResult::Download(permit, result) => {
                 let sync_state = &mut self.certificate_pipeline.sync_state;
                 self.checkpoint_receiver.handle_step(context, sync_state, permit, result)

@@ -218,8 +218,9 @@ impl Validator {
                     .queue_reply_after_commit(permit, Response::Checkpoints(certificates));
             }
             Request::FetchChunk { root, index } => {
+                let client = permit.client;
                 server.queue_query_after_commit(context, permit, move |archives| {
-                    Ok(Response::Chunk(archives.read_chunk(&root, index)?))
+                    Ok(Response::Chunk(archives.read_chunk(&root, index, client)?))
                 })
             }
             // A poll after a complete download writes to the log.

@@ -22,6 +22,7 @@ use quorumpay_protocol::{
 use quorumpay_storage::{ArchiveReader, StorageError};
 
 use super::damage::DamageSet;
+use crate::machine::client::ClientId;
 use crate::store::StoreStatus;
 
 /// Entries of the lock archive that one `ListLocks` reads: about 0.2 ms of a worker, and as much of the state thread.
@@ -195,8 +196,14 @@ impl MeteredArchives {
         Ok(payload)
     }
 
-    pub fn read_chunk(&mut self, root: &StateRoot, index: u32) -> anyhow::Result<Option<Chunk>> {
-        let file = self.archives.checkpoints.find_file_to_serve(root);
+    pub fn read_chunk(
+        &mut self,
+        root: &StateRoot,
+        index: u32,
+        client: ClientId,
+    ) -> anyhow::Result<Option<Chunk>> {
+        let operator = if let ClientId::Validator(index) = client { Some(index) } else { None };
+        let file = self.archives.checkpoints.find_file_to_serve(root, operator);
         let file = file.filter(|file| index < file.get_checkpoint().get_chunk_count());
         let chunk = file.map(|file| file.read_chunk(index)).transpose()?;
         self.read_bytes += chunk.as_ref().map_or(0, |chunk| chunk.rows.0.len());

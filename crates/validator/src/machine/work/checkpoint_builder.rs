@@ -174,7 +174,8 @@ impl Builder {
             }
             Stage::Redoing { .. } => {
                 if archives.checkpoints.get_free_bytes()? < *required_free_bytes {
-                    drop(archives.checkpoints.take_removed_file());
+                    drop(archives.checkpoints.take_removed_files());
+                    drop(archives.checkpoints.remove_download());
                 }
                 let (free_bytes, required_bytes) =
                     (archives.checkpoints.get_free_bytes()?, *required_free_bytes);

@@ -9,7 +9,7 @@
 mod attempt;
 mod turn;
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use anyhow::anyhow;
 use metrics::{counter, gauge};
@@ -62,6 +62,8 @@ pub(crate) struct CheckpointSigner {
     /// The rows of `progress.vote`.
     signed_rows: Option<Box<ComputedRows>>,
     progress: CheckpointProgress,
+    /// Whether the store may have the download that the last restart has interrupted.
+    may_have_download: bool,
 }
 
 impl CheckpointSigner {
@@ -80,6 +82,7 @@ impl CheckpointSigner {
             timeout_count: 0,
             signed_rows: None,
             progress: CheckpointProgress::default(),
+            may_have_download: true,
         }
     }
 
@@ -247,13 +250,22 @@ impl CheckpointSigner {
         })
     }
 
-    /// Keeps what a peer needs to finish a download that has outlasted two checkpoints, unless the disk is full.
-    fn support_slow_downloads(&self, context: &mut Context, availability: Availability) {
+    /// Keeps what a peer needs to finish a download that has outlasted two checkpoints, and the own interrupted
+    /// download, unless the disk is full.
+    fn support_slow_downloads(&mut self, context: &mut Context, availability: Availability) {
         self.archives.record_newest_prefix(context.ledger.get_checkpoints());
         let store = &self.archives.checkpoints;
-        store.set_time(context.now);
-        if !store.is_serving_removed_file() || !availability.can_write() {
-            drop_on_worker(context, store.take_removed_file());
+        let mut files = store.take_unused_files(context.now);
+        if !availability.can_write() {
+            files.extend(store.take_removed_files());
+        }
+        drop_on_worker(context, (!files.is_empty()).then_some(files));
+        if availability.lacks_checkpoint_space() && mem::take(&mut self.may_have_download) {
+            let store = store.clone();
+            start_job(context, move || {
+                drop(store.remove_download());
+                CheckpointResult::None
+            });
         }
     }
 
