@@ -1,6 +1,6 @@
 //! Operations on a validator's directories: checks, initialization, backup and restore.
 
-use std::{fs::File, path::Path, sync::Arc};
+use std::{fs::File, io::ErrorKind, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use quorumpay_protocol::genesis::{GenesisError, read_genesis};
@@ -18,7 +18,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StoredState {
-    /// Neither a log nor a watermark.
+    /// No file of a validator that has been initialized.
     Absent,
     Present,
 }
@@ -30,10 +30,18 @@ pub fn check_directories(config: &Config) -> Result<StoredState> {
     directories.list_existing()?;
     let disks = directories.get_disks();
     ensure!(!DuplicateMarker::open(disks.watermark.clone())?.is_set(), DUPLICATE_MESSAGE);
-    if let Err(StorageError::Missing(_)) =
-        Log::check_header(&*disks.select_newest()?.get_disks().data)
-        && let Err(StorageError::Missing(_)) = Log::read_watermark(&*disks.watermark)
-    {
+    let mut is_absent =
+        matches!(Log::read_watermark(&*disks.watermark), Err(StorageError::Missing(_)));
+    for disk in [&disks.data, &disks.archive] {
+        let is_stored = |name: &String| {
+            ["log.", "snapshot.", "archive."].iter().any(|prefix| name.starts_with(prefix))
+        };
+        is_absent &= match disk.list_files() {
+            Err(error) if error.kind() == ErrorKind::NotFound => true,
+            names => !names?.iter().any(is_stored),
+        };
+    }
+    if is_absent {
         return Ok(StoredState::Absent);
     }
     let (network, key) = config.load_identity()?;

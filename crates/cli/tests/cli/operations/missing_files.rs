@@ -392,6 +392,15 @@ async fn validator_is_not_ready_while_a_file_or_a_directory_is_moved_away() {
     assert_eq!(deployment.fetch_incarnation(0).await, 0);
 }
 
+#[tokio::test]
+async fn check_fails_for_archives_without_a_log_and_a_watermark() {
+    let mut deployment = Deployment::install().start().await;
+    deployment.stop_process(0, "validator");
+    deployment.run_script(&get_state_directory(0), "rm data/log.* keys/watermark");
+    let message = deployment.shell.expect_error(1, &format_validator_command(0, "check"));
+    assert!(message.contains("needs a recovery"), "{message}");
+}
+
 #[test]
 fn placeholder_keys_and_another_epoch_are_refused() {
     let deployment = Deployment::install();
