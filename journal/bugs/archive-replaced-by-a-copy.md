@@ -26,8 +26,9 @@ snapshot itself still ends the process, with the name: the installed state is th
 
 **Cost.** Up to 128 `open` and 256 `stat` calls a second, off the commit path. While a file is replaced, the log grows, and a validator that needs a checkpoint stays behind.
 
-**Open.** A copy that lacks entries of the last snapshot costs a recovery: `known_issue_copy_of_an_archive_file_from_before_the_snapshot_needs_a_recovery`.
-The validator reports the replacement and gives no wrong answer, and it counts as one lost disk.
+## A copy that lacks entries of the last snapshot
+
+It still cost a recovery, as did a deleted file.
 
 **A fix was tried, and reverted.** The running validator appended the missing bytes from its open file to a copy that was a prefix of it and had one link. That covered only the newest 32 segments.
 A model that reviewed it found two regressions on real processes:
@@ -35,4 +36,12 @@ A model that reviewed it found two regressions on real processes:
 - A current copy that was still being written in append mode got the same bytes twice, so the restart needed a recovery. Waiting for a constant length would only narrow that window.
 - If the name was a symbolic link to a backup's file, the validator appended to the backup.
 
-Renaming the original back was not built: the operator may still be copying that file, or it may be the only copy of another log's archive.
+**The fix** writes to no file of the operator. The validator copies its open file under a temporary name, keeps the replacement as `discarded.N.superseded.*`, and renames the copy. It does the same for a file without
+any link, but not for one that was only moved. The writer keeps the original, and starts a new segment. Until then the copy can fall behind, so one with another length counts as replaced, and is made again.
+
+The first version missed the header of an empty or a pruned archive, which belongs to no segment. A run on processes showed that: with all `archive.*` deleted, `archive.locks.index` stayed missing.
+
+On processes, with all archive files replaced by old copies or deleted during payments, `/ready` returns and the restart needs no recovery. Before, `validator check` failed.
+The tests are `archive_file_that_is_deleted_or_replaced_by_an_old_copy_is_restored`, which replaces the expected failure, and two in the storage crate's `archive.rs`.
+
+It costs the space of one copy for each file, while the original stays open. Segments beyond the newest 32, a deleted directory, and a file that is overwritten in place are not covered.

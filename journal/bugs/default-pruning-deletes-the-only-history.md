@@ -29,3 +29,14 @@ A model that reviewed the storage fixes showed this on real processes.
 **Fix.** A replay divides the records where the stored segments did. The new size applies to later records.
 
 **Test.** `explicit_limit_frees_a_disk_that_unacknowledged_records_have_filled`. Its set-up had been relaxed to 4,000 free bytes, and has 0 again.
+
+## Why the default still stops at a full disk
+
+A later reproduction fills 64 MiB with 81 MB of transfers, without either setting, and expects that all become final or that the validators refuse to start. It still fails. None of these was built:
+
+| option | verdict |
+| --- | --- |
+| Delete the oldest records as a last resort | It is the bug above. |
+| Compress the records | Signatures and memos are incompressible in general, so it only moves the limit. |
+| Keep each record at only f + 1 validators | It triples the time, and f faults would leave one copy. |
+| Refuse to start without either setting | Every such validator of 0.5.0 would stop at its upgrade. Naming a stopped exporter passes the check, and fills the disk as well. |

@@ -31,8 +31,7 @@ A model that reviewed the storage fixes let 0.3.0 fill a disk with log, leaving 
 
 The cost is up to one snapshot for each log segment while a disk is that full.
 
-**What remains.** Other files, or the log of 0.3.0, can still take that room. The validator then loses nothing, and resumes when space is added.
-`known_issue_log_stays_while_its_snapshot_exceeds_the_free_space` shows it. The options were examined, not built:
+Other files could still take that room at once. The validator then lost nothing, and resumed only when space was added. These options were examined, not built:
 
 | option | why it is no fix |
 | --- | --- |
@@ -40,3 +39,12 @@ The cost is up to one snapshot for each log segment while a disk is that full.
 | Punch holes in the padding | A frame's padding is less than a block |
 | Rewrite each segment without padding | It needs a new format, and room for one copy: over 1 MB with single payments, against the 512 KiB above. Full batches have almost no padding |
 | Write the snapshot to the archive's disk | By default that is the same disk |
+
+**The fix** reserves the room in advance, as further prepared segments of a checkpoint's size in all. They need no new kind of file, and released segments supply them without a write.
+The first version kept them until the disk was full. By reading, an archive on the same volume would then have stopped payments one checkpoint's size earlier. So they go as soon as the free space is below
+twice the sum of that size and `min_free_bytes`, and a snapshot follows once it is needed.
+
+`log_is_released_after_other_files_have_taken_all_free_space` replaces the expected failure. Unlike that, it runs the maintenance before the disk fills, and it leaves no free block instead of three.
+A disk that fills before the segments are prepared is the case of `snapshot_that_does_not_fit_is_repeated_only_with_more_space`.
+
+It costs up to 48 bytes of disk for each account, and nothing below 350,000 accounts.

@@ -59,3 +59,5 @@ Tests: `conflicting_transfer_that_was_only_shed_prevents_completion`, and `shed_
 
 The promise cannot hold without limits, because a transfer that no validator remembers equals one that was never sent. The evidence is lost at a restart, beyond about 23,000 shed requests per second (times its usage, below one core),
 and when over 300,000 later transfers have displaced it. Relays can lag that far if every validator is overloaded for over a minute. Anyone can cause the last two with forgeries. A transfer that only a gateway has shed reaches no validator. In every case, at most one half is certified.
+
+`known_issue_restart_drops_a_shed_conflict` shows the first. No fix was built. Writing the buffer at a shutdown would not cover a kill, and writing it continuously costs an overloaded validator about 5 MB/s (calculated).

@@ -27,7 +27,9 @@ Beside a damaged copy, a start now replaces the frame's segment with a synced co
 [lost it after a failed sync](failed-sync-before-a-full-disk.md). Test: `start_beside_a_damaged_watermark_copy_makes_the_last_frame_durable_without_overwriting_it`.
 A first test with simulated power losses passed without the fix, because the simulated disk writes sectors atomically.
 
-**Open on a data disk without room for that copy.** The start then overwrites the frame, so a second torn write costs a recovery and no safety:
+On a full data disk, the start deletes prepared segments to make room for that copy: `prepared_segment_makes_room_for_the_copy_of_the_last_frame_on_a_full_disk`. A running validator keeps one even then.
+
+**Open on a full data disk without a prepared segment.** The start then overwrites the frame, so a second torn write costs a recovery and no safety:
 `known_issue_start_on_a_full_data_disk_overwrites_the_frame_after_a_torn_watermark`.
 
 | rejected | reason |

@@ -105,6 +105,9 @@ impl Maintenance {
         while (self.pruning_wait != PruningWait::None || self.get_headroom()? < self.min_free_bytes)
             && self.allocator.remove_covered_segment()?
         {}
+        while self.disks.data.get_free_bytes()? < self.get_ample_bytes()
+            && self.allocator.remove_extra_segment()?
+        {}
         if self.allocator.get_headroom()? < self.min_free_bytes && self.can_release_space() {
             while self.allocator.remove_prepared_segment()? {}
         }
@@ -163,6 +166,14 @@ impl Maintenance {
         Ok(events)
     }
 
+    /// Returns the free space below which the data disk gives up the segments that reserve a snapshot's space. No
+    /// rule for a full disk applies above it.
+    fn get_ample_bytes(&self) -> u64 {
+        self.min_free_bytes
+            .saturating_add(self.retention.get_checkpoint_bytes())
+            .saturating_mul(SNAPSHOT_SPACE_FACTOR)
+    }
+
     /// Returns whether a snapshot can start, and would release a segment or let pruning advance.
     fn can_release_space(&self) -> bool {
         !self.is_snapshot_pending
@@ -194,6 +205,17 @@ impl Maintenance {
             let cause = format!("file {} was replaced", self.find_replaced_archive_file()?);
             Some(FileLoss { cause, is_log_lost: false })
         })
+    }
+
+    /// Writes back one deleted or replaced file of each archive. A failure leaves it to [`Self::find_lost_file`].
+    pub fn restore_archive_files(&self) {
+        for archive in &self.archives {
+            match archive.restore_file(self.min_free_bytes) {
+                Ok(None) => {}
+                Ok(Some(name)) => tracing::warn!(name, "restored a deleted or replaced file"),
+                Err(error) => tracing::warn!(%error, "cannot restore a deleted or replaced file"),
+            }
+        }
     }
 
     /// Stops the reports to recoveries while `is_log_lost`, unless the operator has created the marker.
@@ -234,9 +256,12 @@ impl Maintenance {
             result => result?.unwrap_or(false),
         };
         // The snapshot that releases the log cannot use prepared segments.
-        let has_prepared =
-            ignore_full_disk(self.allocator.prepare_with_reserve(self.min_free_bytes))?;
-        Ok(has_prepared.unwrap_or(false) || has_pruned)
+        let prepare_segments = || {
+            let snapshot_bytes = self.retention.get_checkpoint_bytes();
+            Ok(self.allocator.prepare_with_reserve(self.min_free_bytes)?
+                || self.allocator.prepare_extra_segments(snapshot_bytes, self.get_ample_bytes())?)
+        };
+        Ok(ignore_full_disk(prepare_segments())?.unwrap_or(false) || has_pruned)
     }
 
     /// Prepares one whole segment, unless there is one or the disk is full. Without it, the first

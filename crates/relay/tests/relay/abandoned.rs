@@ -187,6 +187,23 @@ fn known_issue_junk_displaces_a_shed_conflict() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a restart drops a shed conflict")]
+fn known_issue_restart_drops_a_shed_conflict() {
+    let mut cluster = Cluster::start(4);
+    cluster.lock_transfers(0..2, &sign_transfers(&cluster, 0..1, 1));
+    let conflicts = sign_transfers(&cluster, 0..1, 2);
+    shed_transfers(&mut cluster, 3..4, &conflicts);
+    cluster.stop_validator(3);
+    cluster.start_validator(3);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(
+        cluster.get_status(0).applied_count,
+        0,
+        "known issue: a restart drops a shed conflict"
+    );
+}
+
+#[test]
 fn shed_transfer_is_locked_only_if_it_is_valid_and_a_relay_queries_its_slot() {
     let mut cluster = Cluster::start(4);
     cluster.lock_transfers(0..1, &sign_transfers(&cluster, 0..20, 1));

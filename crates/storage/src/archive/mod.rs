@@ -9,6 +9,7 @@ mod index;
 mod layout;
 mod reader;
 mod repair;
+mod replacement;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;

@@ -37,6 +37,8 @@ pub(super) struct SegmentFiles {
     pub(super) format: IndexFormat,
     pub(super) index: Arc<dyn File>,
     pub(super) data: Arc<dyn File>,
+    /// The copies of `index` and `data` that [`ArchiveReader::restore_file`] has given their names.
+    pub(super) copies: Mutex<[Option<Arc<dyn File>>; 2]>,
 }
 
 impl SegmentFiles {
@@ -55,7 +57,14 @@ impl SegmentFiles {
             }
             _ => disk.open_file(&index_name, mode)?,
         };
-        Ok(Self { first_entry, file_number, format, index: index.into(), data })
+        Ok(Self {
+            first_entry,
+            file_number,
+            format,
+            index: index.into(),
+            data,
+            copies: Mutex::default(),
+        })
     }
 }
 
@@ -124,9 +133,11 @@ pub(super) struct ArchiveState {
     pub(super) written_files: Mutex<Vec<Arc<SegmentFiles>>>,
     /// The newest segments stay readable if their files are deleted: no checkpoint may cover them yet, and
     /// then a peer's recovery needs them.
-    open_segments: Mutex<VecDeque<Arc<SegmentFiles>>>,
+    pub(super) open_segments: Mutex<VecDeque<Arc<SegmentFiles>>>,
     /// The last find of [`ArchiveReader::find_replaced_file`], which may have left `open_segments`.
-    replaced_segment: Mutex<Option<Arc<SegmentFiles>>>,
+    pub(super) replaced_segment: Mutex<Option<Arc<SegmentFiles>>>,
+    /// The file that [`ArchiveReader::restore_file`] has last found under the head's name.
+    pub(super) head_file: Mutex<Option<Box<dyn File>>>,
     /// The first entry of the segments in memory, which follow the deletion of the directory.
     first_unlinked_entry: OnceLock<u64>,
     pub(super) is_segment_requested: AtomicBool,
@@ -155,6 +166,11 @@ impl ArchiveState {
         self.open_segments.lock().iter().find(|files| is_match(files)).cloned()
     }
 
+    /// Returns the handles of the last reads, so that later ones open their files again.
+    pub(super) fn take_cached_files(&self) -> [Option<(u64, Arc<dyn File>)>; 2] {
+        [&self.index_cache, &self.data_cache].map(|cache| cache.0.lock().take())
+    }
+
     pub(super) fn has_unlinked_segment(&self) -> bool {
         self.first_unlinked_entry.get().is_some()
     }
@@ -181,7 +197,14 @@ impl ArchiveState {
                 {
                     self.first_unlinked_entry.get_or_init(|| first_entry);
                     let [index, data]: [Arc<UnlinkedFile>; 2] = Default::default();
-                    SegmentFiles { first_entry, file_number, format, index, data }
+                    SegmentFiles {
+                        first_entry,
+                        file_number,
+                        format,
+                        index,
+                        data,
+                        copies: Mutex::default(),
+                    }
                 }
                 result => result?,
             },
@@ -220,6 +243,7 @@ impl ArchiveReader {
             written_files: Mutex::default(),
             open_segments: Mutex::default(),
             replaced_segment: Mutex::default(),
+            head_file: Mutex::default(),
             first_unlinked_entry: OnceLock::new(),
             is_segment_requested: false.into(),
             unsynced_bytes: 0.into(),
@@ -254,33 +278,6 @@ impl ArchiveReader {
         [names.head.clone()].into_iter().chain(files).collect()
     }
 
-    /// Returns a name that refers to another file than the one that this archive has open. Such a file
-    /// lacks all writes since it was copied. A file that cannot be opened does not count.
-    pub fn find_replaced_file(&self) -> Option<String> {
-        let ArchiveState { disk, names, open_segments, replaced_segment, .. } = &*self.0;
-        // Pruning replaces the index of the first segment.
-        let _header_guard = self.0.header_lock.lock();
-        let start = self.get_start().number;
-        let segments = open_segments.lock().clone();
-        let mut replaced_segment = replaced_segment.lock();
-        let segments = replaced_segment.take().into_iter().chain(segments);
-        for segment in segments.filter(|segment| segment.first_entry >= start) {
-            for (file, name) in [
-                (&segment.index, names.get_index_name(segment.first_entry, segment.format)),
-                (&segment.data, names.get_data_name(segment.file_number)),
-            ] {
-                if let Ok(named_file) = disk.open_file(&name, OpenMode::Read)
-                    && let (Ok(actual), Ok(expected)) = (named_file.get_id(), file.get_id())
-                    && actual != expected
-                {
-                    *replaced_segment = Some(segment.clone());
-                    return Some(name);
-                }
-            }
-        }
-        None
-    }
-
     /// Makes the next appended entry start a segment, so that the current one can be pruned.
     pub fn request_segment(&self) {
         self.0.is_segment_requested.store(true, SeqCst);
@@ -302,7 +299,7 @@ impl ArchiveReader {
 
     /// Like repeated calls of [`Self::prune`] until `target_bytes` are deleted, but with the syncs of one.
     pub fn prune_segments(&self, end: u64, tag: u64, target_bytes: u64) -> Result<bool> {
-        let ArchiveState { disk, names, layout, index_cache, data_cache, .. } = &*self.0;
+        let ArchiveState { disk, names, layout, .. } = &*self.0;
         let (mut segments, mut byte_count, mut start) = (Vec::new(), 0, None);
         while start.is_none() || byte_count < target_bytes {
             let oldest = layout.lock().segments.get(segments.len()).cloned();
@@ -326,7 +323,7 @@ impl ArchiveReader {
             layout.segments.drain(..segments.len());
         }
         // An open handle would keep the space allocated.
-        let _handles = [index_cache, data_cache].map(|cache| cache.0.lock().take());
+        let _handles = self.0.take_cached_files();
         self.0.open_segments.lock().retain(|files| files.first_entry >= start.number);
         let file_names = segments.iter().flat_map(|segment| segment.iter_file_names(names));
         for name in file_names.filter(|name| *name != names.head) {

@@ -1,13 +1,14 @@
 //! Replay of the log, and the verdict on whether it holds every commit that released an output.
 
+use super::segments::SEGMENT_PREFIX;
 use super::watermark::{StoredWatermark, read_watermark};
 use super::{
     CommitPosition, FrameReader, Log, LogConfig, LogDisks, RESTORED_MARKER_NAME, get_segment_name,
     open_start,
 };
-use crate::disk::copy_file;
+use crate::disk::{copy_file, list_numbered_files};
 use crate::snapshot::remove_obsolete_snapshots;
-use crate::{OpenMode, Result, SnapshotReader, read_file, remove_if_present};
+use crate::{File, OpenMode, Result, SnapshotReader, read_file, remove_if_present};
 
 /// Whether a log holds every commit that released an output.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -212,18 +213,21 @@ impl Replay {
         // Only this frame may show that the damaged copy hides no commit, so a write must not tear it.
         if self.watermark.is_some_and(|stored| stored.is_other_copy_damaged) {
             let temporary_name = format!("{name}.tmp");
-            if copy_file(&*segment, disk, &temporary_name).is_ok() {
-                disk.rename_file(&temporary_name, &name)?;
-                return Ok(disk.sync_directory()?);
+            let mut later_numbers = list_numbered_files(disk, SEGMENT_PREFIX)?;
+            later_numbers.retain(|number| *number > end.segment && self.find_loss(end).is_none());
+            while let Err(error) = copy_file(&*segment, disk, &temporary_name) {
+                remove_if_present(disk, &temporary_name)?;
+                // The later segments of an intact log are only prepared, and make room for the copy.
+                match later_numbers.pop_last().filter(|_| error.is_disk_full()) {
+                    Some(number) => remove_if_present(disk, &get_segment_name(number))?,
+                    // Neither a full disk nor an unreadable block outside the replayed frames may prevent a start.
+                    None => return overwrite_frame(&*segment, offset, end),
+                }
             }
-            // A full disk, or an unreadable block outside the replayed frames, must not prevent a start.
-            remove_if_present(disk, &temporary_name)?;
+            disk.rename_file(&temporary_name, &name)?;
+            return Ok(disk.sync_directory()?);
         }
-        let length = end.offset.min(segment.get_length()?).saturating_sub(offset);
-        let mut frame = vec![0; length as usize];
-        segment.read_exact_at(&mut frame, offset)?;
-        segment.write_all_at(&frame, offset)?;
-        Ok(segment.sync()?)
+        overwrite_frame(&*segment, offset, end)
     }
 
     fn find_loss(&self, end: CommitPosition) -> Option<LossReason> {
@@ -249,4 +253,13 @@ impl Replay {
             None
         }
     }
+}
+
+/// Writes and syncs the frame from `offset` to `end` again.
+fn overwrite_frame(segment: &dyn File, offset: u64, end: CommitPosition) -> Result<()> {
+    let length = end.offset.min(segment.get_length()?).saturating_sub(offset);
+    let mut frame = vec![0; length as usize];
+    segment.read_exact_at(&mut frame, offset)?;
+    segment.write_all_at(&frame, offset)?;
+    Ok(segment.sync()?)
 }

@@ -95,6 +95,25 @@ impl SegmentAllocator {
         self.remove_surplus_segment()
     }
 
+    /// Does one step of preparing the further segments that fit in `byte_count`, if that leaves `reserved_bytes`
+    /// free. They keep that space from other files. Returns false if there was nothing to do.
+    pub fn prepare_extra_segments(&self, byte_count: u64, reserved_bytes: u64) -> Result<bool> {
+        let LogConfig { prepared_segment_count, segment_size, .. } = self.0.config;
+        let extra_count = self.get_prepared_count().checked_sub(prepared_segment_count);
+        let is_due = extra_count.is_some_and(|count| count < byte_count / segment_size)
+            && self.0.disk.get_free_bytes()?.saturating_sub(reserved_bytes) >= segment_size;
+        if is_due {
+            self.fill_spare(reserved_bytes)?;
+        }
+        Ok(is_due)
+    }
+
+    /// Deletes one prepared segment beyond the configured number, and returns whether it did.
+    pub fn remove_extra_segment(&self) -> Result<bool> {
+        Ok(self.get_prepared_count() > self.0.config.prepared_segment_count
+            && self.remove_prepared_segment()?)
+    }
+
     /// Returns the free bytes of the data disk plus the bytes of the prepared segments.
     pub fn get_headroom(&self) -> Result<u64> {
         let prepared_bytes = self.get_prepared_count() * self.0.config.segment_size;

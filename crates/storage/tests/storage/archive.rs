@@ -285,6 +285,55 @@ fn known_issue_older_deleted_segments_are_unreadable() {
 }
 
 #[test]
+fn deleted_files_of_an_empty_a_whole_and_a_pruned_archive_are_restored() {
+    for (entry_count, pruned_count) in [(0, 0), (3, 0), (3, 2)] {
+        let (fixture, payloads) = (Fixture::new(1), make_payloads(0..entry_count + 1));
+        let mut archive = open_archive(&fixture, 0).unwrap();
+        archive.set_data_file_size(1);
+        append_payloads(&mut archive, &payloads[..entry_count.into()]).unwrap();
+        let reader = archive.get_reader();
+        reader.sync().unwrap();
+        while reader.prune(pruned_count, 0).unwrap() {}
+        assert_eq!(reader.restore_file(0).unwrap(), None);
+        let expected = fixture.data.save_image();
+        expected.keys().for_each(|name| fixture.data.remove_file(name).unwrap());
+        while reader.restore_file(0).unwrap().is_some() {}
+        fixture.machine.power_cycle();
+        assert!(fixture.data.save_image() == expected, "{entry_count} entries");
+    }
+}
+
+#[test]
+fn copy_that_the_writer_outdates_counts_as_replaced_until_it_is_restored_again() {
+    let (fixture, payloads) = (Fixture::new(1), make_payloads(0..3));
+    let mut archive = open_archive(&fixture, 0).unwrap();
+    append_payloads(&mut archive, &payloads[..1]).unwrap();
+    let reader = archive.get_reader();
+    archive.append([1; 32], [1; 32], &payloads[1]).unwrap();
+    fixture
+        .data
+        .list_files()
+        .unwrap()
+        .iter()
+        .for_each(|name| fixture.data.remove_file(name).unwrap());
+    while reader.restore_file(0).unwrap().is_some() {}
+    archive.flush().unwrap();
+    assert!(reader.find_replaced_file().is_some());
+    while reader.restore_file(0).unwrap().is_some() {}
+    append_payloads(&mut archive, &payloads[2..]).unwrap();
+    assert_eq!(reader.find_replaced_file(), None);
+    let reader = open_archive(&fixture, 3).unwrap().get_reader();
+    assert!(
+        (0..).zip(&payloads).all(|(number, payload)| reader
+            .read_entry(number)
+            .unwrap()
+            .unwrap()
+            .payload
+            == *payload)
+    );
+}
+
+#[test]
 fn deleted_directory_takes_64_mib_in_memory_whatever_the_segment_size() {
     let directory = tempfile::tempdir().unwrap();
     let disk = std::sync::Arc::new(OsDisk::new(directory.path()));

@@ -72,11 +72,15 @@ fn torn_watermark_write_is_intact_and_repaired() {
 
 /// Returns whether a start after a torn watermark write overwrites the last frame, which alone makes
 /// the log intact. A power loss during that write could destroy the frame.
-fn is_last_frame_overwritten(data_capacity: Option<u64>) -> bool {
+fn is_last_frame_overwritten(is_disk_full: bool, has_prepared_segment: bool) -> bool {
     let fixture = create_log_with_unsynced_frame();
+    if has_prepared_segment {
+        let contents = vec![0; CONFIG.segment_size as usize];
+        replace_file(&fixture.data, "log.segment.000000000002", &contents).unwrap();
+    }
     fixture.key.corrupt_byte(WATERMARK_NAME, NEWEST_COPY + 20);
     fixture.data.link_file(FIRST_SEGMENT, "original").unwrap();
-    fixture.data.set_capacity(data_capacity);
+    fixture.data.set_capacity(is_disk_full.then(|| fixture.data.get_used_bytes()));
     drop(fixture.open_log().unwrap());
     assert_eq!(fixture.restart(), (make_payloads(0..3), Intact));
     assert!(!fixture.data.list_files().unwrap().iter().any(|name| name.ends_with(".tmp")));
@@ -87,14 +91,19 @@ fn is_last_frame_overwritten(data_capacity: Option<u64>) -> bool {
 
 #[test]
 fn start_beside_a_damaged_watermark_copy_makes_the_last_frame_durable_without_overwriting_it() {
-    assert!(!is_last_frame_overwritten(None));
+    assert!(!is_last_frame_overwritten(false, false));
+}
+
+#[test]
+fn prepared_segment_makes_room_for_the_copy_of_the_last_frame_on_a_full_disk() {
+    assert!(!is_last_frame_overwritten(true, true));
 }
 
 #[test]
 #[should_panic(expected = "known issue: a start on a full data disk can tear the last frame")]
 fn known_issue_start_on_a_full_data_disk_overwrites_the_frame_after_a_torn_watermark() {
     assert!(
-        !is_last_frame_overwritten(Some(0)),
+        !is_last_frame_overwritten(true, false),
         "known issue: a start on a full data disk can tear the last frame"
     );
 }

@@ -55,6 +55,7 @@ impl DiskHealth {
         *self.loss_description.lock() = loss.map(|loss| describe_loss(loss, marker_name));
         let mut events = vec![Event::LogLost(is_log_lost)];
         if !is_log_lost {
+            maintenance.restore_archive_files();
             events.extend(maintenance.check_snapshot_files());
         }
         events

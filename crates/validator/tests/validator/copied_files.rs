@@ -42,19 +42,37 @@ fn archive_file_that_a_copy_replaces_is_reported_and_a_restart_restores_its_entr
 }
 
 #[test]
-#[should_panic(expected = "known issue: the open original is not written back")]
-fn known_issue_copy_of_an_archive_file_from_before_the_snapshot_needs_a_recovery() {
-    let (mut cluster, name) = (start_with_every_file(), "archive.records.data.000000000000");
-    let copy = &cluster.nodes[0].archive.save_image()[name];
-    for transfer in cluster.sign_transfers(3..6) {
-        cluster.collect_votes(&[0, 1], &transfer);
-        cluster.apply_certificate(0, &transfer);
+fn archive_file_that_is_deleted_or_replaced_by_an_old_copy_is_restored() {
+    let suffixes =
+        ["records.data.000000000000", "records.index", "locks.data.000000000000", "locks.index"];
+    for (suffix, is_deleted) in suffixes.into_iter().flat_map(|each| [(each, false), (each, true)])
+    {
+        let (mut cluster, name) = (start_with_every_file(), &format!("archive.{suffix}"));
+        let copy = &cluster.nodes[0].archive.save_image()[name];
+        let apply_transfers = |cluster: &mut Cluster, accounts| {
+            let transfers = cluster.sign_transfers(accounts);
+            transfers.iter().for_each(|transfer| cluster.collect_votes(&[0, 1], transfer));
+            transfers.iter().for_each(|transfer| cluster.apply_certificate(0, transfer));
+        };
+        apply_transfers(&mut cluster, 3..5);
+        match is_deleted {
+            true => cluster.nodes[0].archive.remove_file(name).unwrap(),
+            false => replace_file(&cluster.nodes[0].archive, name, copy).unwrap(),
+        }
+        let maintenance = &cluster.nodes[0].get_components().maintenance;
+        assert!(maintenance.find_lost_file().is_some(), "{name}");
+        maintenance.restore_archive_files();
+        apply_transfers(&mut cluster, 5..6);
+        assert_eq!(cluster.nodes[0].get_components().maintenance.find_lost_file(), None);
+
+        cluster.restart_node(0);
+        let status = cluster.get_status(0);
+        assert_eq!((status.phase, status.record_count), (Phase::Checking, 4), "{name}");
+        cluster.nodes[0].verify_files().unwrap();
+        let kept =
+            cluster.nodes[0].archive.save_image().remove(&format!("discarded.1.superseded.{name}"));
+        assert_eq!(kept.as_ref(), (!is_deleted).then_some(copy));
     }
-    replace_file(&cluster.nodes[0].archive, name, copy).unwrap();
-    assert!(cluster.nodes[0].get_components().maintenance.find_lost_file().is_some());
-    cluster.restart_node(0);
-    let phase = cluster.get_phase(0);
-    assert_eq!(phase, Phase::Checking, "known issue: the open original is not written back");
 }
 
 #[test]

@@ -105,7 +105,7 @@ fn prepared_segments_make_room_for_the_snapshot_on_a_full_disk() {
     assert_eq!(node.get_status().applied_count, 80);
 }
 
-/// Returns a validator whose log leaves less free space than its snapshot needs.
+/// Returns a validator whose disk has filled before it could prepare segments, without room for its snapshot.
 fn start_without_room_for_a_snapshot() -> Node {
     let (test, mut node) = create_node();
     node.settings.min_free_bytes = 10 * SEGMENT;
@@ -116,10 +116,17 @@ fn start_without_room_for_a_snapshot() -> Node {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a snapshot that does not fit releases no log")]
-fn known_issue_log_stays_while_its_snapshot_exceeds_the_free_space() {
-    let is_full = run_maintenance(&mut start_without_room_for_a_snapshot());
-    assert!(!is_full, "known issue: a snapshot that does not fit releases no log");
+fn log_is_released_after_other_files_have_taken_all_free_space() {
+    for min_free_bytes in [SEGMENT, 10 * SEGMENT] {
+        let (test, mut node) = create_node();
+        node.settings.min_free_bytes = min_free_bytes;
+        node.start();
+        (0..60).for_each(|sender| open_accounts(&test, &mut node, sender));
+        run_maintenance(&mut node);
+        node.data.set_capacity(Some(node.data.get_used_bytes()));
+        assert!(!run_maintenance(&mut node), "min_free_bytes {min_free_bytes}");
+        assert!((60..SENDER_COUNT).all(|sender| apply_payment(&test, &mut node, sender)));
+    }
 }
 
 #[test]
