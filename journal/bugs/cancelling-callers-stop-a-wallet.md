@@ -1,4 +1,4 @@
-# After one outage, a wallet whose callers cancel on a timeout never pays again
+# After one outage, a wallet whose callers cancel on a timeout never paid again
 
 **Found by** a model that added cancellations to the open-loop test of the wallet, and then confirmed on processes.
 
@@ -12,4 +12,15 @@
 
 **Cause.** Each transfer starts with the oldest payment, whose cancellation revokes the slot for all others. [The margin](busy-wallet-never-pays-again.md) that ends this loop for expiry times does not know a caller's timeout.
 
-**Test.** `known_issue_payments_that_their_callers_cancel_never_resume`.
+| option | why not |
+| --- | --- |
+| End the oldest payments early, as the margin does | Their callers have not asked for that |
+| Make the newest payments first | Payments are made in order |
+
+**Fix.** After two slots that cancellations have revoked, the next revocation waits until an action fails or an expiry time passes. The count falls with each final transfer that had no cancellation, and ends with the queue.
+
+**Result.** In one run of the second row's case, with a debug build on a busy machine, 534 payments were final, 7 unfinished and none cancelled.
+
+**Tests.** `payments_that_their_callers_cancel_resume_after_an_outage` and `third_cancellation_in_a_row_waits_for_the_submission_unless_that_fails_or_expires`.
+
+**Cost.** In that state, the cancellation of a proposed or signed payment usually gives `already_signed` and the receipt.

@@ -29,4 +29,22 @@ the first store has ended the key, or has never had it. The second device must p
 For an address without a credit no carrier exists, so no fix is complete. The last two would be partial, and were not built. Failing every cancellation of an unknown key would be true, but an application could then not
 end an order whose call a crash has lost. The command line and the wallet service do refuse such keys.
 
+## Failed attempts
+
+**Fail closed after a closed slot.** In a prototype, every expiry closed a slot, and a device gave `possible_repeat` for each new payment within a window of sequences after another store's cancellation.
+Two numbered devices took 1,000 steps against 7 validators in virtual time. In 17 of them a payment expired on the first, and the second repeated its key 0 to 7 steps later. The rest were distinct payments.
+
+| window | repeats refused, of 17 | distinct payments refused, of 983 |
+| --- | --- | --- |
+| No rule | 0 | 0 |
+| 1 | 2 | 11 |
+| 8 | 17 | 71 |
+| 32 | 17 | 220 |
+
+A window covers only repeats that fall inside it, and refuses every other payment there too. A fence is such a cancellation as well, so with a window of 1,
+`simultaneous_phones_pay_equal_outputs_under_distinct_keys_without_a_confirmation` and `three_phones_pay_each_key_once_in_any_interleaving` already fail. That is ordinary work.
+
+**The key in a ballot's nonce.** A second device can read the first one's nonce with a lower query. It was gone after one further query, as a second expiry sends, and after one payment.
+That would pass a test that repeats the key at once, add a round trip to every payment, and protect no account that is in use.
+
 A repeat with the same absolute expiry time, as from an SDK or a payment request, expires on any device.

@@ -16,3 +16,5 @@
 **Tests.** `listed_payment_is_not_made_if_its_cancellation_ends_before_the_repeat` and `listed_key_is_free_once_a_call_has_reported_its_cancellation`.
 
 **Cost.** An application that lists such a payment, and later uses its key for a new request, gets `cancelled` once.
+
+**Wrong first version.** The wallet's own completion of a cancellation also forgot the key, so a reopened owner still paid. The rerun on processes showed that, and the first test now has the case.

@@ -818,6 +818,15 @@ fn payment_behind_an_unfunded_one_is_not_sent() {
 }
 
 #[test]
+fn cancellation_of_all_needs_a_quorum_even_without_an_unfinished_payment() {
+    let mut shell = Shell::start_devnet();
+    shell.create_funded_wallet("alice", 100);
+    shell.run_command("wallet cancel --wallet alice --all");
+    shell.stop_devnet(Signal::TERM);
+    assert!(shell.expect_error(7, "wallet cancel --wallet alice --all").contains("proposed"));
+}
+
+#[test]
 fn next_command_completes_an_offline_cancellation() {
     let mut shell = Shell::start_devnet();
     let alice = shell.create_funded_wallet("alice", 100);

@@ -45,6 +45,11 @@ impl<S: Store> WalletMachine<S> {
         self.state.detached.has_state(key, PaymentState::is_blocked)
     }
 
+    /// Until the wallet is closed, only [`Self::confirm_repeats`] makes a payment that a newer copy may have ended.
+    pub fn require_confirmations(&mut self) {
+        self.has_exported_payments = true;
+    }
+
     /// A cancellation frees its key, so a repeat is a new request even if a newer copy has cancelled the payment. That does not
     /// hold for one that the application may have taken from the store itself.
     fn queue_possibly_cancelled(&mut self, payments: &[Payment], statuses: &mut [PaymentStatus]) {

@@ -36,7 +36,7 @@ impl<S: Store> WalletMachine<S> {
     /// wallet is closed, only [`Self::confirm_repeats`] then makes one that a newer copy may have ended. The first
     /// repeat of one that is being cancelled only gets that result, even if its key is free by then.
     pub fn export_unfinished(&mut self) -> Vec<UnfinishedPayment> {
-        self.has_exported_payments = true;
+        self.require_confirmations();
         let payments = self.list_unfinished();
         let keys = payments.iter().map(|each| &each.payment.key);
         let cancelling_keys = Vec::from_iter(keys.filter(|key| self.is_cancelling(key)).cloned());
@@ -110,7 +110,7 @@ impl<S: Store> WalletMachine<S> {
     }
 
     /// Requests the cancellation of every unfinished payment with one of `keys`, and starts the check for a newer
-    /// copy if that is needed. From the next commit on, none of them is signed or sent, even after a restart. Call
+    /// copy if that is needed. From the next commit on, none of them joins a transfer, even after a restart. Call
     /// [`Self::cancel_payments`] for the result once [`Self::is_cancellation_running`] is false.
     pub fn prepare_cancellation(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
         self.request_cancellation(keys);
@@ -146,17 +146,11 @@ impl<S: Store> WalletMachine<S> {
         let stored = self.state.queue.get_stored().iter();
         for entry in stored.filter(|each| is_selected(each) && !each.state.is_ending()) {
             self.unpaid_reports.record_cancellation(entry.payment.key.clone());
+            if let Some(time) = entry.lifetime.get_expiry().filter(|_| entry.state.is_signed()) {
+                self.revocation_delay.record_expiry_time(time);
+            }
         }
         self.state.apply_to_selected(usize::MAX, is_selected, &PaymentEvent::RequestCancellation);
-    }
-
-    /// Revokes the next slot if its transfer has a payment that is expired or cancelled.
-    pub(super) fn revoke_cancelled_payments(&mut self) {
-        if !self.state.queue.get_revoking_keys().is_empty()
-            && self.state.get_open_transfer().is_some()
-        {
-            self.revoke_next_slot();
-        }
     }
 
     /// Completes the prepared cancellations whose check has ended, and that no caller has completed. It
@@ -172,7 +166,8 @@ impl<S: Store> WalletMachine<S> {
                 return Ok(());
             }
         }
-        match self.cancel_payments(&Vec::from_iter(self.state.queue.get_cancelling_keys().clone()))
+        match self
+            .complete_cancellation(&Vec::from_iter(self.state.queue.get_cancelling_keys().clone()))
         {
             Err(WalletError::Indeterminate(_) | WalletError::CancellationUnconfirmed(_)) => Ok(()),
             result => result,
@@ -189,14 +184,20 @@ impl<S: Store> WalletMachine<S> {
     /// | A payment is indeterminate, or this copy is or may be outdated | [`WalletError::Indeterminate`] |
     /// | Another copy or device may have paid an unused key | [`WalletError::UnknownKey`] |
     pub fn cancel_payments(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
-        self.request_cancellation(keys);
-        let selected = self.select_cancellable_keys(&BTreeSet::from_iter(keys));
-        let result = self.end_cancelled_payments(keys, &selected);
+        let result = self.complete_cancellation(keys);
         for key in keys {
             if !self.is_cancelling(key) {
                 self.exported_cancelling_keys.remove(key);
             }
         }
+        result
+    }
+
+    /// Like [`Self::cancel_payments`], but the application may not learn the result.
+    fn complete_cancellation(&mut self, keys: &[IdempotencyKey]) -> Result<(), WalletError> {
+        self.request_cancellation(keys);
+        let selected = self.select_cancellable_keys(&BTreeSet::from_iter(keys));
+        let result = self.end_cancelled_payments(keys, &selected);
         let mut other_keys = keys.iter().filter(|key| !selected.contains(key));
         other_keys.try_for_each(|key| self.check_finished_key(key)).and(result)
     }

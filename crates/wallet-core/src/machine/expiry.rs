@@ -92,27 +92,34 @@ impl<S: Store> WalletMachine<S> {
     /// certificate, and has none.
     pub(super) fn find_transfer_expiry(&self) -> Option<Duration> {
         let signed = self.state.queue.get_stored().range(..self.count_signed_payments());
-        let earliest = signed.filter_map(|each| each.lifetime.get_expiry()).min();
+        let times = signed.filter_map(|each| each.lifetime.get_expiry());
+        let earliest = times.chain(self.get_delayed_expiry_time()).min();
         earliest.filter(|_| !self.is_next_slot_used())
     }
 
     /// Returns the machine's time of the next expiry.
     pub(super) fn get_next_expiry_time(&self) -> Option<Duration> {
         let WallClock { time, unix_time } = self.wall_clock;
-        Some(self.state.queue.get_next_expiry()?.saturating_add(time).saturating_sub(unix_time))
+        let delayed = self.get_delayed_expiry_time();
+        let next_expiry = self.state.queue.get_next_expiry().into_iter().chain(delayed).min()?;
+        Some(next_expiry.saturating_add(time).saturating_sub(unix_time))
+    }
+
+    pub(super) fn get_unix_time(&self, now: Duration) -> Duration {
+        (now + self.wall_clock.unix_time).saturating_sub(self.wall_clock.time)
     }
 
     /// Starts to cancel the payments whose expiry time has passed.
     pub(super) fn expire_payments(&mut self, now: Duration) {
-        let WallClock { time, unix_time } = self.wall_clock;
         if std::mem::take(&mut self.is_submission_outdated) {
             self.in_flight.take_if(|action| matches!(action, InFlight::Submit));
         }
-        let unix_now = (now + unix_time).saturating_sub(time);
+        let unix_now = self.get_unix_time(now);
         let mut keys = self.state.expire_payments(unix_now);
         let revoking_keys = self.state.queue.get_revoking_keys();
         if !self.state.is_revoked() && keys.iter().any(|key| revoking_keys.contains(key)) {
             self.expiry_margin.level += 1;
+            self.revocation_delay.record_expiry_time(unix_now);
         }
         if let Some(cutoff) = self.find_early_expiry_time(unix_now) {
             for key in self.state.expire_payments(cutoff) {

@@ -34,6 +34,7 @@ mod refunds;
 mod repeats;
 mod results;
 mod revocation;
+mod revocation_delay;
 mod sequence_search;
 mod state;
 mod state_query;
@@ -69,6 +70,7 @@ use quorumpay_sansio::Backoff;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use revocation::Revoker;
+use revocation_delay::RevocationDelay;
 use sequence_search::SequenceSearch;
 pub use state::{
     KeyOrigin, StoreContents, StoreUpgrade, StoredStatus, import_store, initialize_store,
@@ -134,7 +136,7 @@ pub struct WalletMachine<S> {
     pub(crate) state: State<S>,
     /// The keys whose possible repeat the user has confirmed since the opening.
     confirmed_keys: BTreeSet<IdempotencyKey>,
-    /// Whether [`Self::export_unfinished`] was called since the opening.
+    /// Whether [`Self::require_confirmations`] was called since the opening.
     has_exported_payments: bool,
     /// The keys that it has listed while they were being cancelled, until a call reports their result.
     exported_cancelling_keys: BTreeSet<IdempotencyKey>,
@@ -163,6 +165,7 @@ pub struct WalletMachine<S> {
     agreement: Agreement,
     pauses: Pauses,
     revoker: Revoker,
+    revocation_delay: RevocationDelay,
     /// The account has provably used every earlier sequence.
     proven_sequence: Sequence,
     sequence_search: Option<SequenceSearch>,
@@ -232,6 +235,7 @@ impl<S: Store> WalletMachine<S> {
             agreement: Agreement::default(),
             pauses: Pauses::default(),
             revoker: Revoker::default(),
+            revocation_delay: RevocationDelay::default(),
             proven_sequence: Sequence::ZERO,
             sequence_search: None,
             search: CertificateSearch::default(),
@@ -407,6 +411,7 @@ impl<S: Store> WalletMachine<S> {
         self.update_backup_differences();
         if self.state.queue.count_unfinished() == 0 {
             self.expiry_margin.record_empty_queue();
+            self.revocation_delay = RevocationDelay::default();
         }
         self.state.bind_network(*self.network.get_id());
         self.state.commit()
@@ -417,7 +422,7 @@ impl<S: Store> WalletMachine<S> {
     pub fn poll(&mut self, now: Duration) -> Result<Effects, WalletError> {
         self.end_overdue_payments(now);
         self.expire_payments(now);
-        self.revoke_cancelled_payments();
+        self.revoke_cancelled_payments(now);
         self.finish_cancellations()?;
         self.finish_unpaid_reports();
         self.request_unpaid_evidence(now);

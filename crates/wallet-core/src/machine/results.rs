@@ -448,6 +448,8 @@ impl<S: Store> WalletMachine<S> {
         if payment_count > 0 {
             self.expiry_margin.record_final_transfer();
         }
+        let is_undisturbed = payment_count > 0 && self.state.queue.get_revoking_keys().is_empty();
+        self.revocation_delay.record_closed_slot(is_undisturbed);
         for payment in self.state.queue.iter_payments().take(payment_count) {
             self.confirmed_keys.remove(&payment.key);
         }

@@ -21,7 +21,7 @@ use quorumpay_protocol::{
 
 use super::{
     Action, ExpiryStep, InFlight, RestoreState, RetryReason, WalletMachine, copy_check::Attempts,
-    state_query::VerifiedAccountState,
+    revocation_delay::RevocationDelay, state_query::VerifiedAccountState,
 };
 use crate::{Store, WalletError};
 
@@ -138,7 +138,9 @@ impl<S: Store> WalletMachine<S> {
     /// Like [`Self::poll`] at [`Self::get_next_timeout`], but only closes the slot for the payments that
     /// [`Self::prepare_cancellation`] has taken. Returns `None` once it is closed, or the attempts are used up.
     pub fn poll_revocation(&mut self, now: Duration) -> Result<Option<Action>, WalletError> {
-        self.revoke_cancelled_payments();
+        // This caller performs no action that completes a transfer.
+        self.revocation_delay = RevocationDelay::default();
+        self.revoke_cancelled_payments(now);
         if self.needs_closed_slot() && !self.is_revoking() {
             if !self.can_close_slot() {
                 self.revoker.record_action(now);

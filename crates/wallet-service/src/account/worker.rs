@@ -149,6 +149,7 @@ impl<'a> Worker<'a> {
             is_first_step: true,
             past_failure_count: 0,
         };
+        worker.machine.require_confirmations();
         if worker.view.get_rollback().id != rollback_id {
             worker.view.set_rollback(Rollback { id: rollback_id, is_accepted: false });
             for UnfinishedPayment { payment, expires_at, .. } in worker.machine.list_unfinished() {

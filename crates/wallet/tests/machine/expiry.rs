@@ -492,3 +492,33 @@ fn expiry_margin_ends_with_the_poll_that_empties_the_queue() {
     model.run_machine(&mut machine);
     assert_eq!(model.get_paid_memos(), ["b", "c"]);
 }
+
+#[test]
+fn third_cancellation_in_a_row_waits_for_the_submission_unless_that_fails_or_expires() {
+    let failure = ActionResult::Submit(quorumpay_client::Outcome::Overloaded);
+    for result in [Some(failure), None] {
+        let mut model = Model::new(100);
+        let (_, mut machine) = open_device(&model, 1);
+        let expires_at = Duration::from_secs(600);
+        let requests = ["a", "b", "c", "d"].map(|key| PaymentRequest {
+            payment: build_payment(key, 1),
+            expires_at: (key == "c").then_some(expires_at),
+        });
+        machine.enqueue_requests(&requests).unwrap();
+        for key in ["a", "b", "c"] {
+            model.run_until_submission(&mut machine);
+            machine.prepare_cancellation(&[key.parse().unwrap()]).unwrap();
+            let action = machine.poll(model.now).unwrap().action;
+            assert_eq!(action.is_none(), key == "c");
+            if let Some(action) = action {
+                machine.handle_result(model.now, model.perform_action(action));
+            }
+        }
+        assert_eq!(machine.get_next_timeout(), Some(expires_at));
+        if let Some(result) = result {
+            machine.handle_result(model.now, result);
+        }
+        model.run_actions(&mut machine, 40).unwrap();
+        assert_eq!(model.get_paid_memos(), ["d"]);
+    }
+}

@@ -124,8 +124,7 @@ fn payments_with_timeouts_to_new_recipients_resume_after_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "payments after the outage are unpaid")]
-fn known_issue_payments_that_their_callers_cancel_never_resume() {
+fn payments_that_their_callers_cancel_resume_after_an_outage() {
     [false, true].into_iter().for_each(|is_new| run_outages(Caller::Cancelling, is_new));
 }
 

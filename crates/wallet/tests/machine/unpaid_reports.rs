@@ -499,9 +499,17 @@ fn backup_makes_no_payment_that_was_cancelled_after_an_unconfirmed_restore() {
 
 #[test]
 fn listed_payment_is_not_made_if_its_cancellation_ends_before_the_repeat() {
-    for has_deadline in [false, true] {
+    for (has_deadline, is_reopened) in [(false, false), (true, false), (false, true)] {
         let mut model = Model::new(100);
-        let (mut machine, _) = back_up_request(&mut model, build_request(None));
+        let store = create_store(KeyOrigin::Generated);
+        let mut machine = model.open_default(store.clone());
+        pay_key(&mut model, &mut machine, "earlier").unwrap();
+        machine.enqueue(&[build_payment("a", 1)]).unwrap();
+        machine.commit_changes().unwrap();
+        if is_reopened {
+            // Its check closes the slot, so the end of the check also ends the payment.
+            machine = model.open_default(store);
+        }
         end_payment(&mut model, &mut machine, None);
         let listed = machine.export_unfinished().remove(0).payment;
         assert!(is_reported_unpaid(&model.run_machine(&mut machine)));
@@ -525,4 +533,22 @@ fn listed_key_is_free_once_a_call_has_reported_its_cancellation() {
     model.cancel_payments(&mut machine, &["a"]).unwrap();
     model.run_machine(&mut machine);
     pay_key(&mut model, &mut machine, "a").unwrap();
+}
+
+#[test]
+fn blocked_payment_keeps_the_expiry_time_of_a_repeat() {
+    let mut model = Model::new(100);
+    let (mut newer, backup) = back_up_request(&mut model, build_request(None));
+    model.cancel_payments(&mut newer, &["a"]).unwrap();
+    let mut machine = model.open_default(backup.clone());
+    machine.export_unfinished();
+    model.run_machine(&mut machine);
+    let statuses = machine.enqueue_requests(&[build_request(Some(EXPIRY))]).unwrap();
+    assert_eq!(statuses, [PaymentStatus::Blocked]);
+    machine.commit_changes().unwrap();
+
+    model.now = EXPIRY;
+    let mut machine = model.open_default(backup);
+    machine.confirm_repeats(["a".parse().unwrap()]);
+    assert!(is_reported_unpaid(&model.run_machine(&mut machine)));
 }

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, fmt::Write, path::PathBuf, sync::Arc};
 use quorumpay_client::{Client, ClientConfig, Route};
 use quorumpay_protocol::Network;
 use quorumpay_wallet::{
-    FileStore, IdempotencyKey, PaymentStatus, UnfinishedPayment, WalletDirectory, WalletError,
-    WalletMachine, run_copy_check,
+    CopyStatus, FileStore, IdempotencyKey, PaymentStatus, UnfinishedPayment, WalletDirectory,
+    WalletError, WalletMachine, run_copy_check,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -88,12 +88,16 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
     let mut result = check_finished_keys(&machine, other_keys);
     let keys = Vec::from_iter(payments.iter().map(|each| each.payment.key.clone()));
     machine.prepare_cancellation(&keys)?;
-    if arguments.all && keys.is_empty() {
+    let is_only_for_proposal = arguments.all && keys.is_empty();
+    if is_only_for_proposal {
         // The check closes a slot for which another device has left a proposal.
         machine.require_agreement();
         machine.start_copy_check();
     }
     let mut machine = check_other_copies(machine, route)?;
+    if is_only_for_proposal {
+        result = check_proposal_dropped(&machine);
+    }
     match machine.cancel_payments(&keys) {
         Ok(()) => {}
         // Every other exit code would say that this wallet makes none of the named payments.
@@ -137,6 +141,22 @@ pub fn cancel_payments(arguments: CancelArguments, console: Console) -> CommandR
     }
     result?;
     print_payments(&machine, "cancelled", payments, console)
+}
+
+/// Fails unless the check for other copies has shown that no proposal remains.
+fn check_proposal_dropped(machine: &WalletMachine<FileStore>) -> CommandResult {
+    let (kind, advice) = match machine.get_copy_status() {
+        CopyStatus::Verified if !machine.is_revoking() => return Ok(()),
+        CopyStatus::UnknownTransfer => (
+            ErrorKind::NeedsRestore,
+            "the account has a transfer that this wallet does not know. Run `quorumpay wallet restore`",
+        ),
+        _ => (ErrorKind::Unavailable, "no quorum has answered. Repeat the command"),
+    };
+    let message = format!(
+        "this wallet has no unfinished payment, but another device's proposed transfer may still be made: {advice}"
+    );
+    Err(CommandError::new(kind, message))
 }
 
 /// Fails unless `keys`, which no unfinished payment has, is empty. After a typing error, the user would

@@ -280,6 +280,18 @@ async fn confirmed_repeat_of_a_payment_that_the_lost_part_has_made_is_not_cancel
 }
 
 #[tokio::test]
+async fn expiry_time_does_not_confirm_a_blocked_payment() {
+    let (service, _) = TestService::start_with_blocked_order().await;
+    let mut payment = service.build_payment("user-0", "order", "2");
+    payment["expires_at"] = json!(jiff::Timestamp::now() + Duration::from_secs(3600));
+    assert_eq!(service.submit_payment(&payment).await.0, 202);
+    // A queued payment would precede this one.
+    assert_eq!(service.pay_order("last").await, "final");
+    let result = service.get_json("/v1/accounts/user-0/payments/order").await.1;
+    assert_eq!(result["error"]["code"], "blocked", "{result}");
+}
+
+#[tokio::test]
 async fn cancellation_that_gets_needs_restore_is_not_stored() {
     let mut service = TestService::start(1, None).await;
     service.set_outage(true);

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use super::{CertificateCache, State, StoreKey, StoredStatus};
 use crate::{
     IdempotencyKey, Payment, Store, WalletError,
-    machine::payment_state::{PaymentEvent, PaymentState, QueuedPayment, Transition},
+    machine::payment_state::{Lifetime, PaymentEvent, PaymentState, QueuedPayment, Transition},
 };
 
 /// The last entry takes the index of a removed one, so the store's indexes have no gap.
@@ -129,6 +129,13 @@ impl<S: Store> State<S> {
             Transition::Enter(state) => self.push_entry(QueuedPayment { state, ..entry }),
             Transition::End(outcome) => self.finish_payment(entry, outcome),
         }
+    }
+
+    /// Takes the `key` of a detached payment. It expires only once it has returned to the queue.
+    pub(super) fn set_detached_lifetime(&mut self, key: &IdempotencyKey, lifetime: Lifetime) {
+        let index = self.detached.indexes[key];
+        self.detached.entries[index].1.lifetime = lifetime;
+        self.write_detached(index);
     }
 
     fn write_detached(&mut self, index: usize) {

@@ -29,16 +29,22 @@ impl<S: Store> State<S> {
         key: &IdempotencyKey,
         expires_at: Duration,
     ) -> Result<bool, WalletError> {
+        // The store has milliseconds.
+        let expires_at =
+            Duration::from_millis(expires_at.as_millis().try_into().unwrap_or(u64::MAX));
+        let is_earlier = |entry: &QueuedPayment| {
+            !entry.state.is_ending()
+                && entry.lifetime.get_expiry().is_none_or(|time| expires_at < time)
+        };
+        if self.detached.get_entry(key).is_some_and(is_earlier) {
+            self.set_detached_lifetime(key, Lifetime::Until(expires_at));
+            return Ok(true);
+        }
         let Some(index) = self.read_number(key)?.and_then(|number| self.queue.find_index(number))
         else {
             return Ok(false);
         };
-        // The store has milliseconds.
-        let expires_at =
-            Duration::from_millis(expires_at.as_millis().try_into().unwrap_or(u64::MAX));
-        let entry = &self.queue.get_stored()[index];
-        let is_changed = !entry.state.is_ending()
-            && entry.lifetime.get_expiry().is_none_or(|time| expires_at < time);
+        let is_changed = is_earlier(&self.queue.get_stored()[index]);
         if is_changed {
             self.update_entry(index, |entry| entry.lifetime = Lifetime::Until(expires_at));
         }

@@ -1,0 +1,12 @@
+# An expiry time made a blocked payment of the wallet service
+
+**Found by** a model that tested the wallet service's rollbacks. No release has the block.
+
+**Symptom.** A recovered backup held a payment as `blocked`, because the lost part had cancelled it. A request that only added `expires_at` made it, without `confirm_repeat`.
+
+**Cause.** The service passes a repeat to the wallet only if its expiry time has changed, and the wallet takes the repeat of such a payment for a new request.
+Where it did not, as after `list_unfinished` in an SDK, it dropped the new expiry time.
+
+**Fix.** The service's wallets always need a confirmation, and a blocked payment stores its expiry time. It expires when it is confirmed too late.
+
+**Tests.** `expiry_time_does_not_confirm_a_blocked_payment` and `blocked_payment_keeps_the_expiry_time_of_a_repeat`. **Cost.** None.
