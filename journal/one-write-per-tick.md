@@ -27,7 +27,7 @@ The changes below were switched off. On separate machines, a link of 0.5.0 had 1
 | After a batch of several transfers, other batches wait for the next tick | A lone payer's requests still leave at once. |
 | A quorum's preflights skip the ticks that payments skip | They are the only other batches that the slowest validator gets. |
 | Deferred certificates leave for each validator with its next write | A partial batch of preflights used to release them for all. |
-| A connection's writer wakes after a poll's last frame, and takes 128 KiB unless its peer is an unlisted client | Another thread could start to write after the first. |
+| A connection's writer wakes after a poll's last frame, and takes 128 KiB | Another thread could start to write after the first. |
 | The slowest validator's frames leave first, and votes precede reads | The copies of a tick take milliseconds to leave a host. Loopback cannot show the gain, so it is **not measured**. |
 | Partial batches spare validators whose votes take 1.5 times the median | The rule for [lagging ones](lagging-validators.md) subtracts the latest round trip, which a slow host also lengthens. On separate machines, even the validator with the least input got 94% of the median's bytes. |
 | The delay doubles while the quorum needs a validator that asks for hints and takes over twice the delay | A fixed 20 ms would use up the 25 ms that finality may add on fast hosts. Latency alone would also double it for a slow disk, which gains nothing. |

@@ -26,13 +26,12 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     ConnectionOptions, ConnectionPool, FrameReceiver, FrameSender, ListenerOptions, Meter,
     PoolLimits, PoolSelector, PublicKey, TransportError, TrustedProxies, accept_socket,
-    bind_socket, connection::start_connection, frame::KEEPALIVE, read_proxy_header, tls,
-    tls_session::Admission,
+    bind_socket, connection::start_connection, frame::KEEPALIVE, read_proxy_header,
+    socket::limit_unsent_bytes, tls, tls_session::Admission,
 };
 
-/// A handshake counts as stalled at this age: one intercontinental round trip, with headroom. On a port
-/// without listed keys, only a silent one does.
-const MIN_EVICTION_AGE: Duration = Duration::from_millis(500);
+/// A handshake is stalled once it has waited this long for its client: one intercontinental round trip, with headroom.
+const STALL_DURATION: Duration = Duration::from_millis(500);
 /// A burst waits in the kernel's backlog for at most this long. Then its excess is refused, so that a
 /// client behind it still has more than half of its `handshake_timeout`.
 const MAX_BACKLOG_DELAY: Duration = Duration::from_secs(2);
@@ -164,8 +163,7 @@ struct Acceptor {
 
 impl Acceptor {
     async fn run(self: Arc<Self>, listener: TcpListener, max_pending_handshakes: usize) {
-        let handshake_pool =
-            ConnectionPool::for_handshakes(max_pending_handshakes, MIN_EVICTION_AGE);
+        let handshake_pool = ConnectionPool::for_handshakes(max_pending_handshakes, STALL_DURATION);
         let mut handshakes = JoinSet::new();
         let mut backlog_start_time = Instant::now();
         loop {
@@ -187,7 +185,8 @@ impl Acceptor {
             let lease = handshake_pool.admit_connection_until(peer_address.ip(), deadline).await;
             if let Some(lease) = lease {
                 let meter = lease.get_meter().clone();
-                let handshake = Box::pin(self.clone().admit_client(socket, peer_address, meter));
+                let handshake = self.clone().admit_client(socket, peer_address, meter.clone());
+                let handshake = meter.run_handshake(Box::pin(handshake));
                 handshakes.spawn_on(lease.run_until_evicted(handshake), &self.handshake_runtime);
             }
         }
@@ -221,10 +220,8 @@ impl Acceptor {
             peer_address = read_proxy_header(&mut socket).await?.unwrap_or(peer_address);
             meter.set_source(peer_address.ip());
         }
-        // In a burst every handshake is slow, and evicting them for their age would let none finish. A port
-        // with listed keys has no such bursts, and must not let a flood hold its handshakes for longer.
+        // The TLS state takes kilobytes, which a silent client does not get.
         socket.peek(&mut [0]).await?;
-        let _request = (!self.has_keyed_clients).then(|| meter.start_request());
         let handshake = self.tls.accept(socket).await;
         let mut stream =
             handshake.map_err(|error| tls::classify_handshake_error(error, protocol))?;
@@ -234,6 +231,9 @@ impl Acceptor {
             stream.shutdown().await?;
             return Err(TransportError::Refused);
         };
+        if matches!(admission, Admission::Listed { .. }) {
+            limit_unsent_bytes(stream.get_ref().0)?;
+        }
         stream.write_all(&KEEPALIVE).await?;
         stream.flush().await?;
         let (mut socket, tls) = stream.into_inner();

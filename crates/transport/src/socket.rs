@@ -17,7 +17,11 @@ const ACCEPT_ERROR_BACKOFF: Duration = Duration::from_millis(100);
 /// holds 4 MiB, which are outside every budget, and which an urgent frame cannot overtake. Bytes in
 /// flight do not count.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
+/// The same for an unlisted client, which may never read. Linux exceeds either limit by a segment or more, and the
+/// client's window adds to that (journal/bugs/unread-socket-exceeds-its-limit.md).
+const MAX_UNLISTED_UNSENT_BYTES: u32 = 32 << 10;
 
+/// Sets the limit of an outgoing connection or of a listed client.
 pub(crate) fn limit_unsent_bytes(socket: &impl AsFd) -> io::Result<()> {
     SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)
 }
@@ -27,7 +31,7 @@ pub fn bind_socket(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)>
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     // Accepted sockets inherit the option.
-    limit_unsent_bytes(&socket)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNLISTED_UNSENT_BYTES)?;
     socket.bind(address)?;
     let local_address = socket.local_addr()?;
     Ok((socket.listen(BACKLOG_LENGTH)?, local_address))

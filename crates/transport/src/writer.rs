@@ -22,8 +22,6 @@ use crate::{
 /// all slices for each record, so this also keeps the cost linear. It holds what a gateway sends a
 /// validator in one tick at the peak.
 const MAX_COALESCED_BYTES: usize = 128 << 10;
-/// The same for a pooled connection, whose client may never read.
-const MAX_POOLED_COALESCED_BYTES: usize = 64 << 10;
 
 pub(crate) struct Writer {
     pub(crate) socket: OwnedWriteHalf,
@@ -59,10 +57,8 @@ impl Writer {
     }
 
     async fn write_until_closed(&mut self) -> Result<(), TransportError> {
-        let is_pooled = self.queue.get_meter().is_some();
-        let max_bytes = if is_pooled { MAX_POOLED_COALESCED_BYTES } else { MAX_COALESCED_BYTES };
         loop {
-            let next_frames = self.queue.take_frames(max_bytes);
+            let next_frames = self.queue.take_frames(MAX_COALESCED_BYTES);
             match timeout(self.options.keepalive_interval, next_frames).await {
                 Ok(Some(frames)) => self.write_frames(frames).await?,
                 Ok(None) => return self.shut_down_socket().await,

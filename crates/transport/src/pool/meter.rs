@@ -1,13 +1,15 @@
 //! What one connection of a pool holds, and since when.
 
 use std::{
+    future::poll_fn,
     net::IpAddr,
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
-    task::Poll,
+    task::{Context, Poll, Wake, Waker},
     time::Duration,
 };
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::{sync::SetOnce, time::Instant};
 
@@ -38,6 +40,8 @@ pub struct Meter {
 struct Usage {
     request_time: Instant,
     open_request_count: usize,
+    /// Since when the task of [`Meter::run_handshake`] has waited for a thread.
+    wake_time: Option<Instant>,
     /// By [`Buffer`].
     buffers: [BufferUsage; 3],
 }
@@ -64,11 +68,26 @@ impl Drop for OpenRequest<'_> {
     }
 }
 
+/// Stops the idle time of a meter, and wakes its task.
+struct HandshakeWaker(Arc<Meter>, Waker);
+
+impl Wake for HandshakeWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.usage.lock().wake_time.get_or_insert_with(Instant::now);
+        self.1.wake_by_ref();
+    }
+}
+
 impl Meter {
     pub(super) fn new(pool: Arc<ConnectionPool>, id: u64, source: IpAddr) -> Self {
         let now = Instant::now();
         let buffers = [BufferUsage { byte_count: 0, progress_time: now }; 3];
-        let usage = Mutex::new(Usage { request_time: now, open_request_count: 0, buffers });
+        let usage = Mutex::new(Usage {
+            request_time: now,
+            open_request_count: 0,
+            wake_time: None,
+            buffers,
+        });
         Self { pool, id, source: source.into(), usage, closed: SetOnce::new() }
     }
 
@@ -91,6 +110,24 @@ impl Meter {
     pub fn start_request(&self) -> impl Drop {
         self.usage.lock().open_request_count += 1;
         OpenRequest(self)
+    }
+
+    /// Returns `handshake`, for which the idle time is the sum of its waits for the client. In a burst the server is
+    /// slow with every handshake, and evicting them for their age would let none finish.
+    pub(crate) fn run_handshake<F: Future + Unpin>(
+        self: Arc<Self>,
+        mut handshake: F,
+    ) -> impl Future<Output = F::Output> {
+        self.usage.lock().wake_time = Some(Instant::now());
+        poll_fn(move |context| {
+            let mut usage = self.usage.lock();
+            if let Some(wake_time) = usage.wake_time.take() {
+                usage.request_time += wake_time.elapsed();
+            }
+            drop(usage);
+            let waker = Arc::new(HandshakeWaker(self.clone(), context.waker().clone())).into();
+            handshake.poll_unpin(&mut Context::from_waker(&waker))
+        })
     }
 
     /// Maps the byte count of `buffer` through `update`. An increase may evict any connection of the
@@ -163,7 +200,7 @@ impl Meter {
     /// Returns the time since the last request, or zero while one is open.
     pub(super) fn get_idle_time(&self, now: Instant) -> Duration {
         let usage = self.usage.lock();
-        let is_busy = usage.open_request_count > 0;
+        let is_busy = usage.open_request_count > 0 || usage.wake_time.is_some();
         if is_busy { Duration::ZERO } else { now.duration_since(usage.request_time) }
     }
 

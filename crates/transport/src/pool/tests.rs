@@ -102,6 +102,28 @@ async fn flood_of_handshakes_does_not_replace_a_slow_one_of_another_source() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn idle_time_of_a_handshake_is_the_sum_of_its_waits_for_the_client() {
+    let pool = ConnectionPool::for_handshakes(1, LIMITS.min_idle_time);
+    let lease = pool.admit_connection([192, 0, 2, 1].into()).await.unwrap();
+    let (meter, input) = (lease.get_meter(), Notify::new());
+    let mut handshake = meter.clone().run_handshake(Box::pin(async {
+        loop {
+            input.notified().await;
+        }
+    }));
+    for _ in 0..3 {
+        // The server is busy with others.
+        advance(Duration::from_secs(60)).await;
+        assert_eq!(meter.get_idle_time(Instant::now()), Duration::ZERO);
+        assert!(poll!(&mut handshake).is_pending());
+        advance(Duration::from_secs(1)).await;
+        input.notify_one();
+    }
+    assert!(poll!(&mut handshake).is_pending());
+    assert_eq!(meter.get_idle_time(Instant::now()), Duration::from_secs(3));
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_connection_replaces_the_longest_idle_of_equal_sources() {
     let (pool, meters) = fill_pool([1, 2, 3, 4]).await;
     assert!(open_connection(&pool, 5).await.is_none());

@@ -1,5 +1,6 @@
 //! Authentication, protocol negotiation and admission.
 
+use futures::future::select;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -88,11 +89,32 @@ async fn plaintext_client_does_not_affect_the_listener() {
 
 #[tokio::test]
 async fn stalled_handshake_is_evicted_for_a_new_client() {
-    let options = ListenerOptions { max_pending_handshakes: 1, ..ListenerOptions::new(OPTIONS) };
-    let listener = bind_listener(options);
-    let mut silent_client = TcpStream::connect(listener.get_local_address()).await.unwrap();
-    assert!(connect_client(&listener, None, OPTIONS).await.is_ok());
-    assert_eq!(expect_completion(silent_client.read(&mut [0])).await.unwrap(), 0);
+    // Nothing, and the first byte of a TLS record.
+    for sent_bytes in [&[][..], &[22]] {
+        let options =
+            ListenerOptions { max_pending_handshakes: 1, ..ListenerOptions::new(OPTIONS) };
+        let listener = bind_listener(options);
+        let mut stalled_client = TcpStream::connect(listener.get_local_address()).await.unwrap();
+        stalled_client.write_all(sent_bytes).await.unwrap();
+        assert!(connect_client(&listener, None, OPTIONS).await.is_ok(), "{sent_bytes:?}");
+        assert_eq!(expect_completion(stalled_client.read(&mut [0])).await.unwrap(), 0);
+    }
+}
+
+#[tokio::test]
+async fn handshake_that_waits_for_the_server_outlasts_the_new_connections_of_a_full_port() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let listener = bind_listener(ListenerOptions {
+        max_pending_handshakes: 1,
+        handshake_runtime: Some(runtime.handle().clone()),
+        ..ListenerOptions::new(OPTIONS)
+    });
+    let connect = || Box::pin(connect_client(&listener, None, OPTIONS));
+    let (first_result, other_client) = select(connect(), connect()).await.factor_first();
+    assert!(first_result.is_err());
+    let (_stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
+    std::thread::spawn(move || runtime.block_on(stop_receiver));
+    other_client.await.unwrap();
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! Clients behind a proxy that sends the PROXY protocol, and slow handshakes.
+//! Clients behind a proxy that sends the PROXY protocol.
 
 use std::net::SocketAddr;
 
@@ -82,17 +82,6 @@ async fn connection_limit_is_shared_by_the_named_clients() {
         let mut accepted = listener.accept().await;
         tokio::spawn(async move { (accepted.receiver.receive().await, accepted.sender).0 });
     }
-}
-
-#[tokio::test]
-async fn started_handshake_outlasts_the_new_connections_of_a_full_port() {
-    let options = ListenerOptions { max_pending_handshakes: 1, ..ListenerOptions::new(OPTIONS) };
-    let listener = bind_listener(options);
-    let (client, mut socket, mut upstream) = start_client(&listener).await;
-    upstream.write_u8(socket.read_u8().await.unwrap()).await.unwrap();
-    assert!(connect_client(&listener, None, OPTIONS).await.is_err());
-    tokio::spawn(async move { copy_bidirectional(&mut socket, &mut upstream).await });
-    expect_completion(client).await.unwrap().unwrap();
 }
 
 #[test]

@@ -24,7 +24,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// More than a handshake or a few rejections.
 const MIN_BACKLOG_BYTES: u32 = 16 << 10;
 
-/// Asserts that no socket of the server at `address` queues more than twice its limit of 128 KiB. The
+/// Asserts that no socket of the server at `address` queues more than 256 KiB, unsent or in flight. The
 /// resident set does not include those bytes. The server closes such a socket after its send timeout, so
 /// this takes samples while it opens `connection_count` connections. On a busy machine they may all end
 /// without a backlog of replies, so it adds single ones until a sample has had [`MIN_BACKLOG_BYTES`].
