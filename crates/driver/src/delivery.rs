@@ -21,6 +21,7 @@ use crate::{
     CertifiedTransfer, Failure, Reply, ValidatorSet,
     cache::{VOTES_WEIGHT, get_record_weight},
     context::Context,
+    late_records::LateRecordPacer,
     peers::CERTIFICATE_BACKOFF,
     request::{Component, EncodedRequest},
 };
@@ -133,13 +134,18 @@ struct Delivery<T> {
 }
 
 impl<T> Delivery<T> {
-    fn send_record(&mut self, context: &mut Context<T>) {
-        if self.unsent.is_empty() {
-            return;
+    /// Sends the record to those of `candidates` that can take it now, and returns those that have got more than its votes.
+    fn send_record(&mut self, context: &mut Context<T>, candidates: ValidatorSet) -> ValidatorSet {
+        if candidates.is_empty() {
+            return candidates;
         }
         let is_secondary = matches!(self.payload, Payload::ClientRecord(_));
-        let validators =
-            self.unsent & context.peers.find_available(self.payload.get_class(), is_secondary);
+        let validators = candidates
+            & context.peers.find_available(
+                context.get_time(),
+                self.payload.get_class(),
+                is_secondary,
+            );
         let (holders, others) = (validators & self.holders, validators - self.holders);
         if let Payload::Record(hashed) = &self.payload
             && !holders.is_empty()
@@ -157,6 +163,7 @@ impl<T> Delivery<T> {
         }
         self.unsent = self.unsent - validators;
         self.outstanding = self.outstanding | validators;
+        others
     }
 
     /// The record's age doubles between retries, which bounds them whatever a validator answers.
@@ -198,6 +205,7 @@ pub struct Deliveries<T> {
     deliveries: BTreeMap<u64, Box<Delivery<T>>>,
     /// Includes the `unsent` validators of every delivery.
     unsent: ValidatorSet,
+    late_record_pacer: LateRecordPacer,
     retained_weight: usize,
     scan_time: Duration,
     client_certificate_budget: Budget,
@@ -214,6 +222,7 @@ impl<T> Deliveries<T> {
             timeout,
             deliveries: BTreeMap::new(),
             unsent: ValidatorSet::default(),
+            late_record_pacer: LateRecordPacer::default(),
             retained_weight: 0,
             scan_time: Duration::ZERO,
             client_certificate_budget: SINGLE_RECORD_BUDGET,
@@ -378,6 +387,7 @@ impl<T> Deliveries<T> {
         if !self.deliveries.is_empty() && context.timer.poll_deadline(self.scan_time) {
             self.scan_time = context.get_time() + SCAN_INTERVAL;
             context.timer.arm_timeout(self.scan_time);
+            self.late_record_pacer.start_interval(context.get_time(), SCAN_INTERVAL);
             self.scan_deliveries(context);
         }
         self.send_waiting_records(context);
@@ -419,8 +429,16 @@ impl<T> Deliveries<T> {
         }
         self.unsent = ValidatorSet::default();
         for delivery in self.deliveries.values_mut() {
-            delivery.send_record(context);
-            self.unsent = self.unsent | delivery.unsent;
+            let pacer = &mut self.late_record_pacer;
+            let is_late = delivery.remaining.len() <= context.get_max_faulty()
+                && delivery.subscribers.is_empty();
+            let paused = if is_late { pacer.get_exhausted() } else { ValidatorSet::default() };
+            let recipients = delivery.send_record(context, delivery.unsent - paused);
+            if is_late {
+                pacer.record_late(recipients, delivery.weight);
+            }
+            // The next scan adds those that are paused.
+            self.unsent = self.unsent | (delivery.unsent - paused);
         }
     }
 
@@ -451,7 +469,8 @@ impl<T> Deliveries<T> {
             resend_time: now,
             resend_count: 0,
         });
-        delivery.send_record(context);
+        delivery.send_record(context, recipients);
+        self.late_record_pacer.record_new(now, delivery.weight);
         context.timer.arm_timeout(now + SCAN_INTERVAL);
         self.unsent = self.unsent | delivery.unsent;
         self.retained_weight += delivery.weight;

@@ -28,6 +28,7 @@ mod context;
 mod coordinate_hints;
 mod delivery;
 mod driver;
+mod late_records;
 mod lookups;
 mod operation;
 mod output;

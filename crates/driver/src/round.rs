@@ -145,7 +145,9 @@ impl Round {
             self.resend_timer.stop();
             self.asked = self.asked - std::mem::take(&mut self.failed);
         }
-        let candidates = context.peers.find_available(self.class, self.is_secondary) - self.asked;
+        let candidates =
+            context.peers.find_available(context.get_time(), self.class, self.is_secondary)
+                - self.asked;
         if !is_expecting && (!self.asked.is_empty() || (candidates - self.spared).is_empty()) {
             self.spared = ValidatorSet::default();
         }

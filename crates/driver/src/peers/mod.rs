@@ -171,9 +171,14 @@ impl Peers {
     }
 
     /// Like [`Self::get_available`], for a request that may be secondary.
-    pub fn find_available(&self, class: RequestClass, is_secondary: bool) -> ValidatorSet {
+    pub fn find_available(
+        &self,
+        now: Duration,
+        class: RequestClass,
+        is_secondary: bool,
+    ) -> ValidatorSet {
         let has_room = |index: &ValidatorIndex| {
-            self.get_peer(*index).windows[class as usize].has_secondary_room()
+            self.get_peer(*index).windows[class as usize].has_secondary_room(now)
         };
         let available = self.get_available(class);
         if is_secondary { available.iter().filter(has_room).collect() } else { available }

@@ -21,9 +21,12 @@ use crate::{
 const MIN_BATCH_WINDOW: usize = 32 << 10;
 /// Lookups come in bursts, such as 120 from one batch after a gateway has failed.
 const MIN_QUERY_WINDOW: usize = 256 << 10;
-/// Clients' certificates and expiry requests have this much each, beside the window of payments. One of the largest
-/// transfers fills it.
+/// Clients' certificates and expiry requests have up to this much each, beside the window of payments. One of the
+/// largest transfers fills it.
 const SECONDARY_WINDOW: usize = 384 << 10;
+/// The part of that for expiry requests that needs no measured rate: a few short batches. A revocation costs a
+/// validator several times as much per byte as a payment.
+const MIN_EXPIRY_WINDOW: usize = 8 << 10;
 /// The pause after a rejection: from one batching delay, to the rate of probes.
 const REJECTION_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(5), Duration::from_millis(100));
@@ -90,6 +93,8 @@ pub struct Window {
     open_costs: [usize; 2],
     /// The window above its minimum.
     earned_window: RateWindow,
+    /// The same for secondary requests.
+    secondary_earned_window: RateWindow,
     /// A moving average, and the time of its last sample.
     latency: Option<(Duration, Duration)>,
     last_request_time: Duration,
@@ -112,6 +117,7 @@ impl Window {
             requests: VecDeque::new(),
             open_costs: [0; 2],
             earned_window: RateWindow::default(),
+            secondary_earned_window: RateWindow::default(),
             latency: None,
             last_request_time: Duration::ZERO,
             failure_count: 0,
@@ -142,8 +148,12 @@ impl Window {
     }
 
     /// Returns whether a secondary request may be sent while the window is available.
-    pub fn has_secondary_room(&self) -> bool {
-        self.open_costs[1] < SECONDARY_WINDOW
+    pub fn has_secondary_room(&self, now: Duration) -> bool {
+        let window = match self.class {
+            RequestClass::Vote => MIN_EXPIRY_WINDOW + self.secondary_earned_window.get_size(now),
+            _ => SECONDARY_WINDOW,
+        };
+        self.open_costs[1] < window.min(SECONDARY_WINDOW)
     }
 
     pub fn is_available(&self, now: Duration) -> bool {
@@ -233,9 +243,11 @@ impl Window {
             if kind == ResponseKind::Obsolete && latency > self.backlog_latency {
                 self.bypassed_until = now + BYPASS_DURATION;
             }
-            if !request.is_secondary {
-                self.earned_window.record_completion(now, request.cost, latency, round_trip);
-            }
+            let window = match request.is_secondary {
+                true => &mut self.secondary_earned_window,
+                false => &mut self.earned_window,
+            };
+            window.record_completion(now, request.cost, latency, round_trip);
             self.failure_count = 0;
             self.record_latency(now, latency);
         } else if kind == ResponseKind::Rejected && now >= self.resume_time {

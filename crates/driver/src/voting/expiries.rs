@@ -38,6 +38,9 @@ const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const INTERVAL_PER_REQUEST: Duration = Duration::from_millis(5);
 /// A small part of a gateway's timeout of 2 s.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A validator's window admits a whole batch, and payments wait behind it. This is over one interval at a gateway's
+/// documented rate.
+const MAX_BATCH_REQUESTS: usize = 256;
 /// An honest owner's request meets a conflict when its payment wins a race. Only a longer one is then unproductive.
 const MAX_FREE_OUTPUTS: usize = 32;
 
@@ -75,6 +78,7 @@ struct OpenBatch {
     /// For each open request with a refusal, as of the last evaluation.
     hints: BTreeMap<usize, Hints>,
     retry_timer: RetryTimer,
+    is_answered: bool,
     refusal_time: Duration,
     expiry_time: Duration,
 }
@@ -87,7 +91,7 @@ pub struct Expiries<T> {
     /// For each queued or open request, oldest first. A resubmission joins it.
     submitters: BTreeMap<LeafId, VecDeque<Submitter<T>>>,
     deadlines: BTreeSet<(Duration, LeafId)>,
-    /// The open requests that a quorum has answered.
+    /// The open requests that await no healthy validator.
     answered_ids: BTreeSet<LeafId>,
     /// By request id.
     batches: BTreeMap<u64, OpenBatch>,
@@ -139,9 +143,7 @@ impl<T: Clone> Expiries<T> {
         request_id: u64,
         response: Response,
     ) {
-        let Some(OpenBatch { round, tally, ids, batch, open_indexes, .. }) =
-            self.batches.get_mut(&request_id)
-        else {
+        let Some(OpenBatch { round, tally, batch, .. }) = self.batches.get_mut(&request_id) else {
             return;
         };
         if !round.record_response(validator) {
@@ -149,14 +151,7 @@ impl<T: Clone> Expiries<T> {
         }
         match response {
             Response::Vote(reply) => {
-                let had_quorum = tally.iter_votes().len() >= context.get_quorum();
                 tally.add_reply(context, &mut self.announcements, validator, reply, None);
-                if !had_quorum && tally.iter_votes().len() >= context.get_quorum() {
-                    let open_ids = open_indexes.iter().map(|index| &ids[*index]);
-                    self.answered_ids.extend(open_ids.clone());
-                    let submitters = open_ids.filter_map(|id| self.submitters.get(id)).flatten();
-                    context.output.answered.extend(submitters.map(|each| each.tag.clone()));
-                }
             }
             Response::Rejected(Rejection::InvalidSignature) => {
                 context.send_key_changes(
@@ -184,6 +179,12 @@ impl<T: Clone> Expiries<T> {
                 let request = &batch.batch.get_requests()[index];
                 self.finish_request(context, batch.ids[index], request, &result, &mut lookups);
             }
+            if batch.poll_answered(context) {
+                let open_ids = batch.open_indexes.iter().map(|index| &batch.ids[*index]);
+                self.answered_ids.extend(open_ids.clone());
+                let submitters = open_ids.filter_map(|id| self.submitters.get(id)).flatten();
+                context.output.answered.extend(submitters.map(|each| each.tag.clone()));
+            }
             batch.request_votes(context);
             !batch.open_indexes.is_empty()
         });
@@ -194,8 +195,11 @@ impl<T: Clone> Expiries<T> {
             for items in self.batcher.poll_batches(context, start_times) {
                 let interval = (INTERVAL_PER_REQUEST * items.len() as u32).min(MAX_BATCH_INTERVAL);
                 self.batcher.postpone_next_batch(context.get_time(), interval);
-                for batch in ExpiryBatch::split(items.into_iter().map(|(_, request)| request)) {
-                    self.start_batch(context, batch);
+                let mut requests = items.into_iter().map(|(_, request)| request);
+                while requests.len() > 0 {
+                    for batch in ExpiryBatch::split(requests.by_ref().take(MAX_BATCH_REQUESTS)) {
+                        self.start_batch(context, batch);
+                    }
                 }
             }
         }
@@ -220,6 +224,7 @@ impl<T: Clone> Expiries<T> {
             tally: Tally::new(tree.get_batch_id(), ids.len()),
             hints: BTreeMap::new(),
             retry_timer: RetryTimer::new(RETRY_BACKOFF),
+            is_answered: false,
             refusal_time,
             expiry_time: upload_end + REQUEST_LIFETIME,
             batch,
@@ -293,6 +298,17 @@ impl<T: Clone> Expiries<T> {
 }
 
 impl OpenBatch {
+    /// Returns true once: when a quorum has voted, and every healthy validator. Otherwise a liar's prompt refusals would
+    /// admit more requests than the slow validator that they need can serve.
+    fn poll_answered<T>(&mut self, context: &Context<T>) -> bool {
+        let voters = self.tally.get_voters();
+        let has_answers = !self.is_answered
+            && voters.len() >= context.get_quorum()
+            && (context.peers.get_healthy(context.get_time()) - voters).is_empty();
+        self.is_answered |= has_answers;
+        has_answers
+    }
+
     /// Closes the requests that have a result, and delivers the new record if there is one.
     fn poll_results<T: Clone>(
         &mut self,
@@ -408,8 +424,8 @@ impl OpenBatch {
             Arc::make_mut(&mut self.batch).endorsements = endorsements;
             self.request = encode_batch(self.request.id, &self.batch);
         }
-        let idle =
-            context.peers.find_available(self.request.class, true) - self.round.get_outstanding();
+        let idle = context.peers.find_available(context.get_time(), self.request.class, true)
+            - self.round.get_outstanding();
         let cost = REQUEST_COST_IN_TRANSFERS
             + self.batch.get_requests().iter().map(count_outputs).sum::<usize>();
         let validators = context.peers.withdraw_retries(context.get_time(), idle & refusers, cost);

@@ -146,3 +146,21 @@ fn validator_that_answers_records_with_unknown_batch_gets_them_with_backoff() {
     let record_count = simulation.count_requests(|request| matches!(request, Request::Apply(_)));
     assert!(record_count < 8, "the record was sent {record_count} times");
 }
+
+#[test]
+fn records_that_a_validator_has_missed_follow_at_a_multiple_of_the_rate_of_new_ones() {
+    let mut simulation = Simulation::new(4);
+    simulation.set_behavior(0..1, Behavior::Reject(Rejection::Overloaded));
+    simulation.run_load(900);
+    simulation.set_behavior(0..1, Behavior::Honest);
+    let counts = Vec::from_iter((0..50).map(|_| {
+        simulation.requests.clear();
+        simulation.run_load(20);
+        simulation.count_requests(|request| matches!(request, Request::Apply(_)))
+    }));
+    // Four new records in each interval, and twice as many late ones.
+    assert!(counts.iter().all(|count| *count <= 16), "records per 20 ms: {counts:?}");
+    simulation.run_until_idle();
+    let applied_counts = simulation.get_applied_counts();
+    assert!(applied_counts[0] >= 1500, "{applied_counts:?}");
+}
