@@ -29,7 +29,7 @@ A validator's public queue can reach 24 MiB instead of 14.
 
 Each has an expected failure.
 
-**A client that reconnects escapes its restriction.** It wastes votes within its address's turns, and other payments complete.
+**A client that reconnects escapes its restriction,** which has [since been fixed](new-connections-escape-a-restriction.md). It wastes votes within its address's turns, and other payments complete.
 
 We built a fix and removed it. After 16 unproductive connections in 4 s, it restricted every connection of that address without a productive past.
 The flood's votes fell from 22,138 to under 10,000. But a new wallet's first payment looks like the flood's first transfer until validators have voted:

@@ -15,5 +15,4 @@ Ending an attempt at one validator's valid revocation: with a slow validator, ea
 **Cost.** A gateway forwards about one of the longest certificates or confirmations per round trip. A long transfer that becomes valid after several refusals can wait 320 s for a relay.
 
 **Left.** While a connected validator is silent, 4,096 short revoked transfers per 10 s, on new connections, still fill the blocked transfers, and further short ones stay in the window.
-A gateway cannot tell them from honest transfers that liars refuse during a stall, which must close it:
-`known_issue_short_revoked_transfers_fill_the_window_while_a_validator_is_silent`.
+A gateway cannot tell them from honest transfers that liars refuse during a stall, which must close it. A [probation](new-connections-escape-a-restriction.md) now prevents that, unless the addresses are new too.

@@ -123,9 +123,9 @@ fn window_follows_a_tenfold_step_and_equal_scenarios_give_equal_results() {
 
 #[test]
 fn drawn_scenarios_with_alternating_liars_meet_the_limits() {
-    let is_failing = |seed: &u64| !run_scenario(&Scenario::draw(*seed)).is_within_limits();
-    let seed = [11, 21, 31, 108, 128, 136, 155, 179, 188].into_par_iter().find_any(is_failing);
-    assert!(seed.is_none(), "seed {seed:?} misses a limit");
+    [11, 12, 21, 31, 106, 108, 128, 136, 155, 179, 188]
+        .into_par_iter()
+        .for_each(|seed| _ = check_scenario(Scenario::draw(seed)));
 }
 
 /// Returns the lowest share of the possible payments in any 2 s from `start_s`. Unlike `goodput_ratio`, it
@@ -192,17 +192,25 @@ fn run_floods(
     measurements
 }
 
-/// Runs light payments beside the floods. Whatever is admitted must be served, and so must all payments.
+/// Runs light payments beside the floods.
 fn check_floods(behavior: Behavior, classes: &[FloodClass], link_factor: f64) -> Measurements {
     let measurements = run_floods(behavior, classes, 0.02, link_factor);
+    check_flood_measurements(&measurements);
+    measurements
+}
+
+/// Whatever is admitted must be served, and so must all payments.
+fn check_flood_measurements(measurements: &Measurements) {
     assert!(measurements.vote_amplification <= 1.2);
     // Too few payments arrive for a ratio over 2 s. Each must be final at its first attempt.
-    assert!(measurements.timeline.iter().all(|(_, latency)| *latency < 3 * SECOND / 2));
+    assert!(
+        measurements.timeline.iter().all(|(_, latency)| *latency < 3 * SECOND / 2),
+        "{measurements}"
+    );
     for flood in &measurements.floods {
         assert_eq!((flood.flooding_client.failed, flood.modest_client.failed), (0, 0), "{flood:?}");
         assert!(flood.modest_client.served > 0, "{flood:?}");
     }
-    measurements
 }
 
 #[test]
@@ -230,26 +238,18 @@ fn all_classes_are_served_while_all_are_overloaded() {
 }
 
 #[test]
-fn payments_keep_their_goodput_beside_a_flood_of_reads() {
-    let ratio = run_floods(Behavior::Down, &[FloodClass::Read], 0.5, 10.0).goodput_ratio;
-    assert!(ratio >= 0.9, "payments keep {ratio} of their goodput");
+fn payments_keep_their_goodput_beside_a_flood_of_any_class_and_of_all() {
+    let floods = Vec::from_iter(FloodClass::ALL.chunks(1).chain([&FloodClass::ALL[..]]));
+    floods.into_par_iter().for_each(|classes| {
+        let ratio = run_floods(Behavior::Down, classes, 0.5, 10.0).goodput_ratio;
+        assert!(ratio >= 0.9, "payments keep {ratio} of their goodput beside {classes:?}");
+    });
 }
 
 #[test]
-#[should_panic(expected = "known issue: goodput")]
-fn known_issue_floods_take_the_payments_share_of_a_slow_validator() {
-    let ratio = run_floods(Behavior::Down, &FloodClass::ALL, 0.5, 10.0).goodput_ratio;
-    assert!(ratio >= 0.45, "payments keep {ratio} of their goodput");
-    assert!(ratio >= 0.9, "known issue: goodput is {ratio}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: timeouts")]
-fn known_issue_flood_of_revocations_times_out_beside_a_byzantine_validator() {
+fn flood_of_revocations_is_shed_in_time_beside_a_byzantine_validator() {
     let scenario = build_flood_scenario(Behavior::Mixed, &[FloodClass::Revocation], 0.02, 10.0);
-    for seed in 0..24 {
-        let flood = run_scenario(&Scenario { seed, ..scenario.clone() }).floods[0];
-        let failure_count = flood.flooding_client.failed + flood.modest_client.failed;
-        assert_eq!(failure_count, 0, "known issue: timeouts with seed {seed}");
-    }
+    (0..24u64).into_par_iter().for_each(|seed| {
+        check_flood_measurements(&run_scenario(&Scenario { seed, ..scenario.clone() }));
+    });
 }

@@ -15,7 +15,7 @@ use quorumpay_client::{
 use quorumpay_protocol::{codec, cost::BASE_REQUEST_COST, preflight::Predicate};
 use quorumpay_sansio::Budget;
 
-use super::class_window::{CONGESTION_DURATION, ClassWindow, Release};
+use super::class_window::{ClassWindow, Release};
 
 /// The encoded size of a payment with a short memo.
 pub const PAYMENT_BYTES: usize = 160;
@@ -58,6 +58,11 @@ const CLASS_BURST_SIZE: usize = 256 << 10;
 /// A certificate or an expiry request enlarges its window by at most this much. Anyone can repeat a long one, so
 /// those take turns in the initial window.
 const MAX_EARNED_COST: usize = 8 << 10;
+/// After a late payment, the classes that shed share one part in this many of the payment window. In a validator's
+/// queue, each class gets the share of its window, and equal allowances would leave payments only their minimum.
+const PAYMENT_WINDOW_PER_OVERLOADED: usize = 2;
+/// That part then doubles in this time. A sudden end of the limit would delay payments again at once.
+const OVERLOADED_DOUBLING_TIME: Duration = Duration::from_secs(2);
 /// A budget with a longer debt is charged no more, so that one client cannot close a class for long.
 const MAX_DEBT_DURATION: Duration = Duration::from_secs(1);
 /// A budget holds the work of one of this many parts of a second, which is the longest batch interval.
@@ -157,9 +162,9 @@ impl Class {
         if self == Self::Restricted { TransferClass::Restricted } else { TransferClass::Regular }
     }
 
-    /// Returns whether the class has a [`ClassWindow`].
+    /// Returns whether the class has a [`ClassWindow`], for its operations other than transfers.
     pub fn has_class_window(self) -> bool {
-        !matches!(self, Self::Payment | Self::Resubmission | Self::Restricted)
+        !matches!(self, Self::Payment | Self::Resubmission)
     }
 
     /// Returns the part of a served operation's `cost` that enlarges the window.
@@ -210,8 +215,8 @@ pub struct Admission {
     /// grows slowly: without a slow start, and with batches that no claimed round trip enlarges
     /// (journal/alternating-liars.md).
     slow_growth_end: Duration,
-    /// Until this time overloaded classes yield to payments, which were late and used most of their window.
-    congestion_end: Duration,
+    /// When a payment was last late while payments used most of their window.
+    congestion_time: Option<Duration>,
     /// Indexed by [`Class`].
     budgets: [Option<Budget>; Class::ALL.len()],
     windows: [Option<ClassWindow>; Class::ALL.len()],
@@ -222,7 +227,7 @@ impl Admission {
         let budgets = Class::ALL.map(Class::create_budget);
         Self {
             max_window,
-            congestion_end: Duration::ZERO,
+            congestion_time: None,
             earned_window: RateWindow::default(),
             batch_window: RateWindow::default(),
             slow_growth_end: Duration::ZERO,
@@ -312,12 +317,7 @@ impl Admission {
         driver: &Driver<T>,
     ) {
         let Some(window) = &mut self.windows[class as usize] else { return };
-        window.release_cost(
-            now,
-            release,
-            class.get_base_latencies(driver),
-            now < self.congestion_end,
-        );
+        window.release_cost(now, release, class.get_base_latencies(driver));
     }
 
     /// Adds `cost` to the budget of restricted clients.
@@ -349,7 +349,7 @@ impl Admission {
         let RecordStatistics { byte_count, latency, base_latency, .. } = *record;
         let used_bytes = driver.get_open_bytes(TransferClass::Regular) + byte_count;
         if latency > base_latency + QUEUEING_ALLOWANCE && 2 * used_bytes > self.get_window(now) {
-            self.congestion_end = now + CONGESTION_DURATION;
+            self.congestion_time = Some(now);
         }
         self.earned_window.record_completion(now, byte_count, latency, base_latency);
         let base_latency = if now < self.slow_growth_end { Duration::ZERO } else { base_latency };
@@ -371,10 +371,26 @@ impl Admission {
     /// payments have earned, and a step in load need not open two windows in series.
     fn get_class_window(&self, now: Duration, class: Class) -> usize {
         let Some(window) = &self.windows[class as usize] else { return usize::MAX };
-        match class {
-            Class::Preflight | Class::Proposal => window.get_size(now).max(self.get_window(now)),
-            _ => window.get_size(now),
+        let used_size: usize =
+            self.windows.iter().flatten().map(|each| each.get_used_burst_size(now)).sum();
+        let mut size = window.get_size(now, used_size - window.get_used_burst_size(now));
+        if window.is_overloaded(now) {
+            size = size.min(self.get_overloaded_share(now));
         }
+        match class {
+            Class::Preflight | Class::Proposal => size.max(self.get_window(now)),
+            _ => size,
+        }
+    }
+
+    /// Returns the limit on the window of each overloaded class, of which there must be one.
+    fn get_overloaded_share(&self, now: Duration) -> usize {
+        let Some(congestion_time) = self.congestion_time else { return usize::MAX };
+        let class_count =
+            self.windows.iter().flatten().filter(|each| each.is_overloaded(now)).count();
+        let share = self.get_window(now) / (PAYMENT_WINDOW_PER_OVERLOADED * class_count);
+        let age = now.saturating_sub(congestion_time);
+        (share as f64 * age.div_duration_f64(OVERLOADED_DOUBLING_TIME).exp2()) as usize
     }
 
     /// Restricted clients have a window of their own, so they never take the room of others.
@@ -382,9 +398,10 @@ impl Admission {
         let get_open_bytes = || driver.get_open_bytes(class.get_transfer_class());
         let (window, open_cost) = match (class, &self.windows[class as usize]) {
             (Class::Payment, _) => (self.get_window(now), get_open_bytes()),
-            (Class::Restricted, _) => {
-                let window = self.get_window(now).div_ceil(CERTIFIED_PER_RESTRICTED);
-                return window.saturating_sub(get_open_bytes());
+            (Class::Restricted, Some(window)) => {
+                let transfer_window = self.get_window(now).div_ceil(CERTIFIED_PER_RESTRICTED);
+                let room = self.get_class_window(now, class).saturating_sub(window.get_open_cost());
+                return room.min(transfer_window.saturating_sub(get_open_bytes()));
             }
             (_, Some(window)) => (self.get_class_window(now, class), window.get_open_cost()),
             (_, None) => return usize::MAX,

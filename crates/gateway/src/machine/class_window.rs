@@ -16,11 +16,11 @@ const BURST_DURATION: Duration = Duration::from_millis(80);
 /// After this long without a release, an empty window knows nothing about the queue.
 const IDLE_DURATION: Duration = Duration::from_secs(1);
 
-/// The queueing allowance of a class that sheds while payments are late. In a queue that they share, equal allowances
-/// would leave payments only the share of their minimum window.
-const YIELDING_ALLOWANCE: Duration = Duration::from_millis(50);
-/// How long a shed operation or a late payment counts for that.
-pub const CONGESTION_DURATION: Duration = Duration::from_secs(2);
+/// All classes together use this many bursts: those of a wallet's preflights and of its reads. Bursts precede any
+/// feedback, and one of each class would be seconds of a slow validator's time.
+const SHARED_BURST_COUNT: usize = 2;
+/// How long a class counts as overloaded after it has shed an operation.
+const OVERLOAD_DURATION: Duration = Duration::from_secs(2);
 
 pub struct ClassWindow {
     /// The part of the window that needs no measured rate. Under a lasting overload it would be a standing queue
@@ -59,8 +59,24 @@ impl ClassWindow {
         }
     }
 
-    pub fn get_size(&self, now: Duration) -> usize {
-        self.get_burst_size(now) + self.earned_window.get_size(now)
+    /// `other_burst_size` is the sum of [`Self::get_used_burst_size`] over the other classes.
+    pub fn get_size(&self, now: Duration, other_burst_size: usize) -> usize {
+        let free_size = (SHARED_BURST_COUNT * self.max_burst_size).saturating_sub(other_burst_size);
+        self.get_burst_size(now).min(free_size).max(MIN_BURST_SIZE)
+            + self.earned_window.get_size(now)
+    }
+
+    /// Returns the open cost that only the burst covers, beyond its minimum.
+    pub fn get_used_burst_size(&self, now: Duration) -> usize {
+        if self.open_cost <= MIN_BURST_SIZE {
+            return 0;
+        }
+        let unearned_cost = self.open_cost.saturating_sub(self.earned_window.get_size(now));
+        unearned_cost.min(self.burst_size).saturating_sub(MIN_BURST_SIZE)
+    }
+
+    pub fn is_overloaded(&self, now: Duration) -> bool {
+        now < self.overload_end
     }
 
     fn get_burst_size(&self, now: Duration) -> usize {
@@ -82,7 +98,7 @@ impl ClassWindow {
     }
 
     pub fn record_shed(&mut self, now: Duration) {
-        self.overload_end = now + CONGESTION_DURATION;
+        self.overload_end = now + OVERLOAD_DURATION;
     }
 
     /// Records that the window is too small for the waiting work.
@@ -97,19 +113,14 @@ impl ClassWindow {
         now: Duration,
         release: Release,
         base_latencies: RangeInclusive<Duration>,
-        are_payments_late: bool,
     ) {
         self.open_cost -= release.cost;
         let (lowest, latest) = base_latencies.into_inner();
-        if latest < self.base_latency || self.get_size(now) < 2 * MIN_BURST_SIZE {
+        if latest < self.base_latency || self.get_size(now, 0) < 2 * MIN_BURST_SIZE {
             self.base_latency = latest;
         }
         let base_latency = self.base_latency.max(lowest).min(MAX_BASE_LATENCY);
-        let is_yielding = are_payments_late && now < self.overload_end;
-        let target_latency =
-            base_latency + if is_yielding { YIELDING_ALLOWANCE } else { QUEUEING_ALLOWANCE };
-        let earned_share = target_latency.div_duration_f64(base_latency + QUEUEING_ALLOWANCE);
-        let burst_size = match release.latency > target_latency {
+        let burst_size = match release.latency > base_latency + QUEUEING_ALLOWANCE {
             true => self.burst_size.saturating_sub(release.cost),
             false => self.burst_size + release.earned_cost,
         };
@@ -117,7 +128,7 @@ impl ClassWindow {
         self.release_time = now;
         self.earned_window.record_completion(
             now,
-            (release.earned_cost as f64 * earned_share) as usize,
+            release.earned_cost,
             release.latency,
             base_latency,
         );

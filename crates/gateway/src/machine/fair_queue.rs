@@ -138,6 +138,18 @@ impl<I> FairQueue<I> {
         (items, initial_cost - self.total_cost)
     }
 
+    /// Removes the first items of `client`, until their cost reaches `limit`.
+    pub fn take_client_items(&mut self, client: ClientId, limit: usize) -> Vec<Entry<I>> {
+        let (mut entries, initial_cost) = (Vec::new(), self.total_cost);
+        while initial_cost - self.total_cost < limit
+            && let Some(entry) = self.remove_entry(client, ClientQueue::pop_first)
+        {
+            remove_from_index(&mut self.resent, &entry);
+            entries.push(entry);
+        }
+        entries
+    }
+
     /// Removes the items for which `is_expired` holds. It must hold for all that were pushed before those.
     pub fn take_expired(&mut self, is_expired: impl Fn(&I) -> bool + Copy) -> Vec<Entry<I>> {
         let mut items = Vec::new();

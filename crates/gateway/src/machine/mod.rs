@@ -19,23 +19,23 @@ mod deferred_frames;
 mod fair_queue;
 mod large_replies;
 mod releases;
+mod restriction;
 mod round_robin;
 mod verification;
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 pub(crate) use admission::PAYMENT_BYTES;
 use admission::{Admission, Class};
 use arrivals::ArrivalTable;
-use client_queue::Entry;
 pub use clients::ClientId;
-use clients::Clients;
+use clients::{Clients, Standing};
 use deferred_frames::DeferredFrames;
 use fair_queue::{FairQueue, Position};
 use large_replies::{LARGE_REPLY_BYTES, LargeReplyBudget};
 use quorumpay_client::{
     Completion, ExpiryOutcome, Failure, Operation, Outcome, Refusal, Reply,
-    driver::{Driver, DriverConfig, DriverOutput, RequestFrame},
+    driver::{Driver, DriverConfig, DriverOutput, RequestFrame, TransferClass},
 };
 use quorumpay_protocol::{Network, codec::get_encoded_length};
 use quorumpay_sansio::Timer;
@@ -62,10 +62,11 @@ pub struct OpenOperation<T> {
     pub arrival_time: Duration,
     client: ClientId,
     class: Class,
+    standing: Standing,
     cost: u32,
     notify_spendable: bool,
     /// Both are set at its admission to a class's window. The serials of open operations differ.
-    serial: u32,
+    serial: Option<NonZeroU32>,
     queueing_us: u32,
 }
 
@@ -77,9 +78,10 @@ impl<T> OpenOperation<T> {
             arrival_time,
             client,
             class,
+            standing: Standing::Regular,
             cost,
             notify_spendable: false,
-            serial: 0,
+            serial: None,
             queueing_us: 0,
         }
     }
@@ -104,7 +106,7 @@ pub struct GatewayMachine<T> {
     get_stream_tag: fn(&T) -> Option<u64>,
     admission: Admission,
     releases: Releases,
-    next_serial: u32,
+    next_serial: NonZeroU32,
     clients: Clients,
     /// Indexed by whether the client is restricted.
     large_reply_budgets: [LargeReplyBudget; 2],
@@ -145,7 +147,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
             get_stream_tag,
             admission: Admission::new(max_in_flight.saturating_mul(PAYMENT_BYTES)),
             releases: Releases::default(),
-            next_serial: 0,
+            next_serial: NonZeroU32::MIN,
             clients: Clients::default(),
             large_reply_budgets: Default::default(),
             is_verifying: Default::default(),
@@ -169,6 +171,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
         operations: impl IntoIterator<Item = (T, Operation)>,
     ) {
         let is_restricted = self.clients.is_restricted(now, client);
+        let is_unproven = self.clients.is_unproven(now, client);
         for (tag, operation) in operations {
             let (mut class, cost) = Class::classify_operation(&operation, is_restricted);
             if let Operation::Submit { transfer: signed, .. } = &operation
@@ -179,6 +182,10 @@ impl<T: Clone + Send> GatewayMachine<T> {
             let notify_spendable = operation.is_spendable_requested();
             let open = OpenOperation {
                 notify_spendable,
+                standing: match class {
+                    Class::Payment if is_unproven => Standing::Unproven,
+                    _ => Standing::Regular,
+                },
                 ..OpenOperation::new(tag, now, client, class, cost)
             };
             self.open_count += 1;
@@ -224,13 +231,11 @@ impl<T: Clone + Send> GatewayMachine<T> {
             self.driver.preload_operations(valid.iter().map(|(_, operation)| operation));
             for (open, operation) in valid {
                 let client = open.client;
-                self.driver.submit_in_class(
-                    now,
-                    open,
-                    operation,
-                    class.get_transfer_class(),
-                    client,
-                );
+                let transfer_class = match open.standing {
+                    Standing::Regular => class.get_transfer_class(),
+                    Standing::Unproven => TransferClass::Restricted,
+                };
+                self.driver.submit_in_class(now, open, operation, transfer_class, client);
             }
         }
         if self.admission.is_full_batch(now, class, cost) {
@@ -322,10 +327,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
 
     fn admit_class(&mut self, now: Duration, class: Class) -> VerificationJob<T> {
         let room = self.admission.get_room(now, class, &self.driver);
-        let (mut queued, cost) = self.queues[class as usize].take_items(now, room);
-        if class.is_restrictable() {
-            self.requeue_restricted(now, &mut queued);
-        }
+        let (queued, cost) = self.take_operations(now, class, room);
         let mut operations = Vec::from_iter(queued.into_iter().map(|each| {
             if let Some(time) = each.shed_arrival_time {
                 self.arrivals.insert_admitted(now, each.item.0.client, &each.item.1, time);
@@ -333,10 +335,6 @@ impl<T: Clone + Send> GatewayMachine<T> {
             each.item
         }));
         self.admission.withdraw_cost(now, class, cost);
-        for group in operations.chunk_by(|(left, _), (right, _)| left.client == right.client) {
-            let cost = group.iter().map(|(open, _)| open.cost as usize).sum();
-            self.clients.record_admitted(now, group[0].0.client, cost);
-        }
         if class.has_class_window() {
             self.occupy_window(now, class, &mut operations);
         }
@@ -362,9 +360,13 @@ impl<T: Clone + Send> GatewayMachine<T> {
         operations: &mut [(OpenOperation<T>, Operation)],
     ) {
         let mut cost = 0;
-        for (open, _) in operations {
-            self.next_serial = self.next_serial.wrapping_add(1);
-            open.serial = self.next_serial;
+        for (open, operation) in operations {
+            // The driver counts the open transfers.
+            if matches!(operation, Operation::Submit { .. }) {
+                continue;
+            }
+            self.next_serial = self.next_serial.checked_add(1).unwrap_or(NonZeroU32::MIN);
+            open.serial = Some(self.next_serial);
             open.queueing_us = now.saturating_sub(open.arrival_time).as_micros() as u32;
             cost += open.cost as usize;
         }
@@ -384,25 +386,6 @@ impl<T: Clone + Send> GatewayMachine<T> {
         self.driver.set_preflights_held(holds_preflights);
     }
 
-    /// Moves the operations of clients that were restricted while those waited.
-    fn requeue_restricted(&mut self, now: Duration, entries: &mut Vec<Entry<QueuedOperation<T>>>) {
-        let mut last_client = None;
-        let is_restricted = |Entry { item: (open, _), .. }: &mut Entry<QueuedOperation<T>>| {
-            last_client.take_if(|(client, _)| *client != open.client);
-            last_client
-                .get_or_insert_with(|| (open.client, self.clients.is_restricted(now, open.client)))
-                .1
-        };
-        for entry in entries.extract_if(.., is_restricted).collect::<Vec<_>>() {
-            let (open, operation) = entry.item;
-            self.queue_operation(
-                now,
-                OpenOperation { class: Class::Restricted, ..open },
-                operation,
-            );
-        }
-    }
-
     fn queue_operation(&mut self, now: Duration, open: OpenOperation<T>, operation: Operation) {
         if self.is_draining {
             return self.shed_operation(now, (open, operation), None);
@@ -418,6 +401,9 @@ impl<T: Clone + Send> GatewayMachine<T> {
             (Some(tag), _) => tag,
             (None, _) => shed_arrival_time.unwrap_or(arrival_time).as_micros() as u64,
         };
+        // Unproven connections count as another source address, or the others would wait for a turn of each.
+        let is_unproven = class == Class::Payment && open.standing == Standing::Unproven;
+        let client = if is_unproven { ClientId(!client.0) } else { client };
         let position = Position { client, rank, shed_arrival_time };
         for entry in
             self.queues[class as usize].push_item(now, position, (open, operation), cost as usize)
@@ -491,6 +477,7 @@ impl<T: Clone + Send> GatewayMachine<T> {
                 }
             }
         }
+        self.credit_clients(now, &output.completions);
     }
 
     /// Bounds the memory of replies before they are encoded. A client's first large replies restrict it.

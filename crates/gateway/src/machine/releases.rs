@@ -3,7 +3,7 @@
 //! That is at their reply, or earlier, when a quorum has answered and the operation continues: a query that waits for
 //! a silent validator, or a preflight that is corrected. Such a delay is no sign of a queue.
 
-use std::time::Duration;
+use std::{num::NonZeroU32, time::Duration};
 
 use foldhash::HashSet;
 use quorumpay_client::{Completion, Failure, Reply, driver::DriverOutput};
@@ -13,7 +13,7 @@ use super::{OpenOperation, admission::Class, class_window::Release};
 #[derive(Default)]
 pub struct Releases {
     /// The serials of the open operations that have left their window. Never iterated.
-    answered: HashSet<u32>,
+    answered: HashSet<NonZeroU32>,
 }
 
 impl Releases {
@@ -38,16 +38,15 @@ impl Releases {
                 release.latency = release.latency.max(latency);
             }
         };
-        let is_in_window = |open: &OpenOperation<T>| open.class.has_class_window() && open.cost > 0;
         for (operations, is_served) in [(&output.repeated, false), (&output.answered, true)] {
-            for open in operations.iter().filter(|open| is_in_window(open)) {
-                if self.answered.insert(open.serial) {
+            for open in operations {
+                if open.serial.is_some_and(|serial| self.answered.insert(serial)) {
                     add_release(open, is_served);
                 }
             }
         }
         for Completion { tag: open, reply } in &output.completions {
-            if is_in_window(open) && !self.answered.remove(&open.serial) {
+            if open.serial.is_some_and(|serial| !self.answered.remove(&serial)) {
                 // Otherwise the validators were late, or were never asked.
                 let is_served = match reply {
                     Reply::Failed(failure) => *failure == Failure::SequenceNotReached,

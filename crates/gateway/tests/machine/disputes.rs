@@ -225,12 +225,13 @@ fn revoked_transfers_beyond_the_room_for_blocked_ones_leave_the_window() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: shed payments")]
-fn known_issue_short_revoked_transfers_fill_the_window_while_a_validator_is_silent() {
-    let mut simulation = Simulation::new();
-    simulation.queueing_delays_ms[3] = 15_000;
-    let mut tags = run_revoked_transfers(&mut simulation, 5000, 20);
-    simulation.run_until_idle();
-    tags.retain(|tag| simulation.replies[tag].1 == Reply::Outcome(Outcome::Overloaded));
-    assert_eq!(tags.len(), 0, "known issue: shed payments");
+fn short_revoked_transfers_leave_the_window_to_payments_while_a_validator_is_silent() {
+    for output_count in [20, 1] {
+        let mut simulation = Simulation::new();
+        simulation.queueing_delays_ms[3] = 15_000;
+        let mut tags = run_revoked_transfers(&mut simulation, 5000, output_count);
+        simulation.run_until_idle();
+        tags.retain(|tag| simulation.replies[tag].1 == Reply::Outcome(Outcome::Overloaded));
+        assert!(tags.is_empty(), "beside {output_count} outputs, these are shed: {tags:?}");
+    }
 }

@@ -314,8 +314,7 @@ fn deferred_requests_are_cancelled_only_if_long_replies_fill_the_window_or_are_l
 }
 
 #[test]
-#[should_panic(expected = "known issue: votes")]
-fn known_issue_new_connections_escape_the_restricted_share() {
+fn short_connections_of_one_address_stay_within_the_restricted_share() {
     let mut simulation = Simulation::new();
     let tags = simulation.run_load(1000, |simulation, time_ms| {
         for sequence in 1..=20 {
@@ -328,7 +327,7 @@ fn known_issue_new_connections_escape_the_restricted_share() {
     simulation.run_until_idle();
     simulation.get_max_final_latency(&tags);
     let refused_count = simulation.count_requested_votes(0) - tags.len();
-    assert!(refused_count <= 10_000, "known issue: votes on {refused_count} future sequences");
+    assert!(refused_count <= 10_000, "votes on {refused_count} future sequences");
 }
 
 #[test]
@@ -459,4 +458,26 @@ fn flood_of_replays_sheds_no_spendable_reply_of_another_client() {
     simulation.run_until_idle();
     tags.retain(|tag| simulation.replies[tag].1 != Reply::Spendable);
     assert_eq!(tags.len(), 0, "resubmissions without `Spendable`");
+}
+
+#[test]
+fn new_backend_gets_its_rate_at_the_address_of_a_reconnecting_flood() {
+    let (mut simulation, mut tags) = (Simulation::new(), Vec::new());
+    for time_ms in 0..1000 {
+        for sequence in 1..=20 {
+            let transfer =
+                simulation.cluster.test.sign_transfer(ACCOUNT_COUNT + time_ms, sequence, &[(1, 1)]);
+            simulation.submit_operation(ClientId(1 + time_ms as u64), build_submission(transfer));
+        }
+        let payment_count = match time_ms {
+            ..500 => 0,
+            500 => 1000,
+            _ => 10,
+        };
+        tags.extend((0..payment_count).map(|_| simulation.submit_payment()));
+        simulation.run_for(1);
+    }
+    simulation.run_until_idle();
+    let latency = simulation.get_max_final_latency(&tags);
+    assert!(latency <= Duration::from_millis(100), "a payment took {latency:?}");
 }

@@ -13,7 +13,10 @@ use quorumpay_protocol::{
     testing::TestNetwork,
 };
 
-use crate::simulation::{HONEST_CLIENT, Simulation};
+use crate::{
+    isolation::build_read,
+    simulation::{HONEST_CLIENT, Simulation, build_submission},
+};
 
 #[test]
 fn queries_that_wait_for_a_silent_validator_keep_their_rate() {
@@ -187,4 +190,23 @@ fn queries_beyond_the_budget_of_long_responses_are_shed_without_retries() {
     for (_, reply) in simulation.replies.values() {
         assert!(matches!(reply, Reply::Slot(_) | Reply::Failed(Failure::Overloaded)), "{reply:?}");
     }
+}
+
+#[test]
+fn reads_of_a_restricted_client_have_a_window() {
+    let mut simulation = Simulation::new();
+    let mut forged = simulation.cluster.test.sign_transfer(0, 0, &[(1, 1); MAX_OUTPUTS]);
+    forged.signature[0] ^= 1;
+    simulation.submit_operation(HONEST_CLIENT, build_submission(forged));
+    simulation.run_for(1000);
+    // Each validator serves 3,000 reads per second.
+    simulation.service_time_per_byte = Duration::from_micros(6);
+    for _ in 0..6000 {
+        (0..20).for_each(|_| _ = simulation.submit_operation(HONEST_CLIENT, build_read(0, 0)));
+        simulation.run_for(1);
+    }
+    simulation.run_until_idle();
+    let replies = simulation.replies.range(80_000..).map(|(_, (_, reply))| reply);
+    let timeout_count = replies.filter(|reply| **reply == Reply::Failed(Failure::NoQuorum)).count();
+    assert_eq!(timeout_count, 0);
 }
