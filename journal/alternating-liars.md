@@ -67,4 +67,14 @@ A full batch is now a sixth of the window during the 5 s in which the window doe
 
 The rate of seed 171, for which the row above was rejected, thus stays over the whole run, though its worst 2 s fall from 3.2 to 2.3 times the slow validator's capacity.
 With the later changes to batching, **all of seeds 0 to 199 pass,** the lowest at 91.1%. The 24 seeds of the fixed scenario, which had no part in the choice, have 93 to 97%, and its two expected failures are now one ordinary test.
-The fixed cost of the additional batches was not measured on real processes. The goodput just after a stall is still below 90% in some seeds.
+The fixed cost of the additional batches was not measured on real processes.
+
+## The 2 s after a stall
+
+Of 24 seeds, most had 90 to 92.5% of the offered load in those 2 s, and seed 1 had 88.7%. The expected failure passed if any one seed failed, so it guarded none of the others.
+
+In that seed, the liar helped for one second of the stall. The stalled validator then had 690 ms of obsolete work, of which 450 ms were 480 records of about five transfers, mostly their fixed cost.
+The batching delay now doubles while there are few spares and a slow validator's certificates are 100 ms to 4 s late. Without the condition that its last responses were slow, 13 silent validators added 5 ms, which `thirteen_are_silent` forbids. Seeds 0 to 3, 15 and 16 rose from 88.7–92.2% to 97.7–99.4%, and the test asserts each of the 24.
+
+It costs payments 2.5 ms on average in that state, which a Byzantine validator can cause if at most two other spares are prompt. Withholding the records from a stalled validator was rejected on paper: the simulation has no relay,
+so that work would vanish instead of moving.

@@ -161,7 +161,8 @@ impl<I> Batcher<I> {
 }
 
 /// Doubles `delay` if the quorum needs a validator that lacks CPU time, and whose votes already take longer than that.
-/// Much of its cost is per batch, and every other tick is still common to all gateways.
+/// So it does while one that may be needed soon is behind with the records. Much of their cost is per batch, and
+/// every other tick is still common to all gateways.
 fn choose_delay<T>(context: &Context<T>, delay: Duration) -> Duration {
     let (now, peers, long_delay) = (context.get_time(), &context.peers, 2 * delay);
     let is_slow = |index: &ValidatorIndex| peers.estimate_vote_delay(now, *index) > long_delay;
@@ -169,7 +170,11 @@ fn choose_delay<T>(context: &Context<T>, delay: Duration) -> Duration {
         ValidatorSet::from_iter(context.hint_policy.get_demanding(now).iter().filter(is_slow));
     let is_needed = context.is_quorum_connected()
         && (peers.get_connected() - busy).len() < context.get_quorum();
-    if is_needed && long_delay <= MAX_INTERVAL { long_delay } else { delay }
+    if (is_needed || peers.has_record_backlog(now)) && long_delay <= MAX_INTERVAL {
+        long_delay
+    } else {
+        delay
+    }
 }
 
 /// Returns the first multiple of `delay` after `now`, or a later one if `interval` spans several.

@@ -137,19 +137,15 @@ fn compute_plain_goodput(scenario: &Scenario, run: &Measurements, start_s: usize
 }
 
 #[test]
-#[should_panic(expected = "known issue: goodput")]
-fn known_issue_goodput_is_low_just_after_a_stall() {
+fn goodput_holds_just_after_a_stall() {
     let disturbance = Disturbance::Stall(3 * SECOND);
     let scenario = Scenario { disturbance, ..Scenario::new(&[Behavior::Mixed], 0.7) };
     let end_s = scenario.get_outage().unwrap().end.as_secs() as usize;
-    let has_goodput = |seed| {
-        compute_plain_goodput(
-            &scenario,
-            &run_scenario(&Scenario { seed, ..scenario.clone() }),
-            end_s,
-        ) >= 0.9
-    };
-    assert!((0..24).all(has_goodput), "known issue: goodput is below 90% in some seeds");
+    (0..24u64).into_par_iter().for_each(|seed| {
+        let run = check_scenario(Scenario { seed, ..scenario.clone() });
+        let ratio = compute_plain_goodput(&scenario, &run, end_s);
+        assert!(ratio >= 0.9, "seed {seed} has the goodput {ratio}");
+    });
 }
 
 #[test]

@@ -476,6 +476,14 @@ impl Peers {
         !slow.is_empty() && spare_count.is_some_and(|count| count <= MAX_PROMPT_SPARES)
     }
 
+    /// Returns whether a validator that may be needed soon is falling behind with the records.
+    pub fn has_record_backlog(&self, now: Duration) -> bool {
+        let is_behind = |index| {
+            self.get_peer(index).windows[RequestClass::Certificate as usize].has_backlog(now)
+        };
+        self.connected.iter().any(is_behind) && self.may_need_slow_validator(now)
+    }
+
     /// Returns the validators that are neither silent nor useless as voters.
     pub fn get_healthy(&self, now: Duration) -> ValidatorSet {
         let is_healthy = |index: &ValidatorIndex| {

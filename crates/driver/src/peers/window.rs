@@ -39,6 +39,8 @@ pub const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_REORDERING: Duration = Duration::from_secs(4);
 /// A validator has a backlog if its latency exceeds its round trip by this much, the longest usual pause.
 const BACKLOG_DELAY: Duration = Duration::from_millis(100);
+/// A validator is slow if its average latency exceeds its round trip by this much: two batching delays.
+const SLOW_DELAY: Duration = Duration::from_millis(10);
 /// On a shorter route, a window grows tenfold within 120 ms anyway. A slow start would only let a flood of refused
 /// preflights go deeper before it is restricted.
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(20);
@@ -167,6 +169,16 @@ impl Window {
     /// Only responses count, because an old request may be lost.
     pub fn has_measured_backlog(&self) -> bool {
         !self.requests.is_empty() && self.get_average_latency() > self.backlog_latency
+    }
+
+    /// Unlike [`Self::has_measured_backlog`], it includes the stall of a slow validator, until its requests may be
+    /// lost. One whose responses were prompt may be silent, or soon catches up.
+    pub fn has_backlog(&self, now: Duration) -> bool {
+        let slow_latency = self.backlog_latency - BACKLOG_DELAY + SLOW_DELAY;
+        !self.requests.is_empty()
+            && !self.is_failing()
+            && self.get_average_latency() > slow_latency
+            && (self.backlog_latency..MAX_REORDERING).contains(&self.estimate_latency(now))
     }
 
     pub fn is_probe_due(&self, now: Duration) -> bool {
