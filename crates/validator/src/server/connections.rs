@@ -24,6 +24,7 @@ use super::{
     coalescing::WakeUpCoalescer,
     delegate_pools::DelegatePools,
     flood_pacer::FloodPacer,
+    gateway_turns::GatewayTurns,
     input::{Inbox, Inboxes, Input, ReceiptTimer},
     listed_gateways::ListedGateways,
     monitoring,
@@ -55,6 +56,7 @@ pub struct Connections {
     pub consumers: BTreeMap<[u8; 32], Arc<Consumer>>,
     pub side_budget: Arc<SideBudget>,
     senders: Senders,
+    gateway_turns: GatewayTurns,
     /// Each listed connection has its own.
     public_frame_budget: FrameBudget,
     coalescer: Arc<WakeUpCoalescer>,
@@ -67,6 +69,7 @@ impl Connections {
             consumers: BTreeMap::new(),
             side_budget: Arc::default(),
             senders: Senders::default(),
+            gateway_turns: GatewayTurns::default(),
             public_frame_budget: FrameBudget::default(),
             coalescer,
         }
@@ -257,12 +260,19 @@ impl Connections {
             let timer = monitoring::find_receipt_histogram(request.body.get_class())
                 .filter(|_| role == Role::Gateway)
                 .map(|histogram| ReceiptTimer { received_at, histogram });
+            let turn = match request.body {
+                Request::Certify(_) if verifies_certificates => {
+                    Some(self.gateway_turns.wait_for_turn(source.client).await)
+                }
+                _ => None,
+            };
             let mut request = IncomingRequest::new(source, request, frame.len());
             if CERTIFICATES.with(|group| request.join_group(group)) && verifies_certificates {
-                // The thread's other gateways add theirs, and wait for at most one of each connection.
+                // The thread's other gateways add theirs, and wait for at most one of each gateway.
                 yield_now().await;
                 request.verify_certificate(&self.network);
             }
+            drop(turn);
             inbox
                 .send(Input::Request(request, timer, permit))
                 .await

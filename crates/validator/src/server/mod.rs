@@ -16,6 +16,7 @@ mod delegate_pools;
 mod disk_health;
 mod flood_pacer;
 mod gateway_thread;
+mod gateway_turns;
 mod input;
 mod job_queue;
 mod listed_gateways;
