@@ -12,6 +12,12 @@ These were not measured one by one.
 
 **Result.** In one run on a busy machine, the commit ended after 101 s, the call returned 2 s later, and the first payment was final after 109 s. The process took 5.5 GB.
 
-**Test.** None in the repository: the hang needs over 2 GiB and minutes.
+**Test.** The hang needs over 2 GiB and minutes, so `memory.test.ts` counts its two causes while it enqueues 20,000 payments in 100 calls. It permits 1,000 bytes per payment, and only growths by an eighth.
+
+| build | bytes per payment | distinct sizes of the memory |
+| --- | --- | --- |
+| With the fix | 763 | 11 |
+| A task has room for its result's lookup | 1,933 | 20 |
+| The standard allocator | 744 | 49 |
 
 **Cost.** Up to an eighth more address space, which is not resident until it is used.

@@ -10,7 +10,7 @@ import { createClient, createFixture } from "./fixture.js";
 import { MemoryStore } from "./support.js";
 
 const [BATCH_COUNT, BATCH_LENGTH] = [100, 200];
-const MAX_BYTES_PER_PAYMENT = 2000;
+const MAX_BYTES_PER_PAYMENT = 1000;
 
 test("memory for waiting payments is small, and grows in proportion", async (context) => {
   const { key, payment, proxy } = await createFixture(context);
