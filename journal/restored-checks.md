@@ -32,6 +32,7 @@ Asserting a counter on one seed was rejected: every change to a message or a tim
 | A returned log dropped the lower bound of checkpoint signatures | It also had none after a key change. Now only a recovery lowers that bound |
 | A routine baseline could replace a seizure by a freeze | The signers of a seizure must keep a seizure. A bounded pending total must cover the payable transfer |
 | `rotate_key` counted as a disk loss, and each key change was forced | It excuses no withholding and no lag, its incarnation must have the number 0, and only the round with liars uses `--force` |
+| Two devices could sign twice after more than f lies and disk losses | Deleted, since recoveries restore proposals |
 | Only `expired` and `cancelled` were compared with the ledger | So is `not_sent`, and all three with every quorum of votes |
 
 The changes to the guarantees narrow one promise: a copy that runs at the same time can make a cancelled payment, which the page lists as a known issue.
@@ -46,5 +47,14 @@ The changes to the guarantees narrow one promise: a copy that runs at the same t
 | A slot with a stored record must be applied everywhere | Three false alarms in 1,000 seeds: the record was applied in memory, and lost with the power. The comparison of all accounts already covers a durable record, so the rule and its state are deleted |
 
 The wallet service had no open-loop test either. The new one passes.
+
+## Evidence
+
+| run | result |
+| --- | --- |
+| Validators that ignore late credits | 77 of 200 seeds fail |
+| Commits that overlap an installation, beside that change | None of the other 123 seeds fails, so the relay's directed test remains the guard of that case |
+| The promise checker: 4 validators four times and three more with pruning, 7 and 19 once | Every check passed |
+| The same with 40 validators | Stopped in its fourth round for lack of disk quota, before any check |
 
 **Cost.** The probes and the repairs lengthen a run, which now averages 14 simulated seconds.

@@ -25,6 +25,8 @@ the test requires as coverage. In one, an attacked slot was certified once, whic
 A second run at a load average of 190 failed two workload tests. Each such test runs a whole network under load, so `.config/nextest.toml` now counts it as four threads, which runs fewer other
 tests beside it. That does not protect it from other programs' load.
 
+All 15 workload tests later passed once at a load average of 60 to 88. Their arrivals, faults and drain follow the wall clock, so a stall of several seconds still fails them, and no change that is as strict was found.
+
 **A pause that had not begun.** `embedded_store_serves_every_route` once saw `final` where it expects `expired`, at a load average of 130. It pauses two of four validators and then pays with a deadline, so that the preflight
 cannot finish. SIGSTOP stops a process only when one of its threads gets a core, so the probable cause is a validator that still answered. Two honest locks then rightly make the payment final. The test now waits for the stop.
 

@@ -405,12 +405,10 @@ impl Simulation {
             .iter()
             .try_for_each(|issuer| issuer.check_convergence(&self.environment, &self.hosts))?;
         for wallet in &self.wallets {
-            if wallet.device.is_none() || !checker.have_devices_disagreed {
-                let payment = wallet.find_unfinished_payment();
-                require!(payment.is_none(), Liveness, "a wallet has not finished {payment:?}");
-                let slot = wallet.find_open_revoked_slot(checker);
-                require!(slot.is_none(), Liveness, "a wallet has not closed {slot:?}");
-            }
+            let payment = wallet.find_unfinished_payment();
+            require!(payment.is_none(), Liveness, "a wallet has not finished {payment:?}");
+            let slot = wallet.find_open_revoked_slot(checker);
+            require!(slot.is_none(), Liveness, "a wallet has not closed {slot:?}");
         }
         let slot = self.senders.iter().find_map(Sender::get_unfinished_slot);
         require!(slot.is_none(), Liveness, "a sender has no certificate for {slot:?}");

@@ -98,8 +98,6 @@ struct SlotState {
     signed: Vec<(TransferId, Signature)>,
     /// Those of `signed` with several outputs, which a payee's certificate does not contain.
     multi_output_ids: BTreeSet<TransferId>,
-    /// Each validator's `loss_count` when a device first sent a proposal for the slot.
-    initial_loss_counts: Vec<u32>,
     /// Those on its transfers and its suspension.
     votes: SlotVotes,
     /// Those on its revocation and its reinstatements.
@@ -169,8 +167,6 @@ pub struct Checker {
     signed_payments: HashMap<Memo, BTreeSet<(Slot, TransferId)>>,
     /// The true time of the current event.
     pub now: Duration,
-    /// Whether more than f faulty acceptors have made two devices sign different transfers.
-    pub have_devices_disagreed: bool,
     /// Its last slot need not settle.
     pub seized_address: Option<Address>,
     pub checkpoints: CheckpointChecker,
@@ -193,7 +189,6 @@ impl Checker {
         Self {
             network: scenario.network.clone(),
             is_compromised: validators.clone().map(|v| scenario.compromised.contains(&v)).collect(),
-            have_devices_disagreed: false,
             seized_address: None,
             honest_quorum: scenario.get_honest_quorum(),
             slots: BTreeMap::new(),
@@ -225,25 +220,6 @@ impl Checker {
 
     pub fn has_owner_signed_twice(&self, slot: &Slot) -> bool {
         self.slots.get(slot).is_some_and(|state| state.signed.len() > 1)
-    }
-
-    /// Registers that a device sends a proposal for `slot`.
-    pub fn record_proposal(&mut self, slot: Slot) {
-        let counts = &mut self.slots.entry(slot).or_default().initial_loss_counts;
-        if counts.is_empty() {
-            counts.extend(self.validators.iter().map(|state| state.loss_count));
-        }
-    }
-
-    /// Counts the validators that lie, or have lost a disk since the first proposal for `slot`.
-    pub fn count_faulty_acceptors(&self, scenario: &Scenario, slot: &Slot) -> usize {
-        let validators =
-            self.validators.iter().zip(&self.slots[slot].initial_loss_counts).enumerate();
-        validators
-            .filter(|(index, (state, initial_count))| {
-                !scenario.is_honest(*index) || state.loss_count > **initial_count
-            })
-            .count()
     }
 
     /// Releases `validator` from what it has stored, and returns that.
@@ -288,11 +264,6 @@ impl Checker {
     pub fn cancel_disk_loss(&mut self, validator: usize, returned: DiskState) {
         let state = &mut self.validators[validator];
         state.loss_count = returned.loss_count;
-        for slot in self.slots.values_mut() {
-            if let Some(count) = slot.initial_loss_counts.get_mut(validator) {
-                *count = returned.loss_count.min(*count);
-            }
-        }
         // A vote in the meantime would also have to be on the returned disks.
         state.accepted.extend(returned.accepted);
         state.accepted_expiries.extend(returned.accepted_expiries);
@@ -623,27 +594,4 @@ fn is_abstention(ledger: &Ledger, second: &TransferLocation) -> bool {
     locks
         .iter()
         .any(|(_, pair)| matches!((&pair[..], second), ([_, Archive(a)], Archive(b)) if a == b))
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-
-    use super::*;
-    use crate::environment::Random;
-
-    #[test]
-    fn disk_loss_counts_only_for_a_slot_with_an_earlier_proposal() {
-        let scenario = Scenario::draw(&mut Random::seed_from_u64(0));
-        let (honest, byzantine): (Vec<_>, Vec<_>) =
-            scenario.list_validators().into_iter().partition(|index| scenario.is_honest(*index));
-        let slots =
-            [0, 1].map(|number| Slot { sender: scenario.addresses[0], sequence: Sequence(number) });
-        let mut checker = Checker::new(&scenario);
-        checker.record_proposal(slots[0]);
-        checker.record_disk_loss(honest[0]);
-        slots.into_iter().for_each(|slot| checker.record_proposal(slot));
-        let counts = slots.map(|slot| checker.count_faulty_acceptors(&scenario, &slot));
-        assert_eq!(counts, [byzantine.len() + 1, byzantine.len()]);
-    }
 }

@@ -1,13 +1,13 @@
 //! A quorum driver with its links: a gateway if validators list it, and a direct client otherwise.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use quorumpay_driver::{
     Completion, Driver, DriverConfig, ExpiryOutcome, Failure, Operation, Outcome, PendingReason,
     Refusal, Reply, SpareVotes, verify_operations,
 };
 use quorumpay_protocol::{
-    Address, Certificate, Sequence, SignedTransfer, Slot,
+    Address, Certificate, Sequence, Slot,
     access::SlotProof,
     preflight::{Predicate, PreflightProof},
 };
@@ -55,8 +55,6 @@ pub struct GatewayNode {
     is_dishonest: bool,
     last_certificate: Option<Certificate>,
     last_proof: Option<PreflightProof>,
-    /// The submitted transfer of each wallet and action number.
-    wallet_transfers: BTreeMap<(usize, u64), SignedTransfer>,
 }
 
 impl GatewayNode {
@@ -74,7 +72,6 @@ impl GatewayNode {
             is_dishonest,
             last_certificate: None,
             last_proof: None,
-            wallet_transfers: BTreeMap::new(),
         }
     }
 
@@ -105,11 +102,6 @@ impl GatewayNode {
                 .expect("a wallet has an account");
             let (key, now) = (&scenario.account_keys[account], self.clock.get_time(scheduler));
             *proof = SlotProof::sign(scenario.network.get_id(), key, slot.sequence, now);
-        }
-        if let (Tag::Wallet { wallet, action, .. }, Operation::Submit { transfer, .. }) =
-            (tag, &operation)
-        {
-            self.wallet_transfers.insert((wallet, action), transfer.clone());
         }
         if matches!(operation, Operation::SubmitCertificate(_))
             && self.is_tampering(environment, &tag)
@@ -162,9 +154,7 @@ impl GatewayNode {
         }
         for Completion { tag, reply } in output.completions {
             let mut reply = reply.build_certificate();
-            if !self.is_true_accusation(environment, tag, &reply) {
-                check_reply(environment, &tag, &reply)?;
-            }
+            check_reply(environment, &tag, &reply)?;
             if self.is_tampering(environment, &tag) {
                 reply = self.tamper_with_reply(environment, reply);
             }
@@ -172,30 +162,6 @@ impl GatewayNode {
             environment.scheduler.schedule_after(delay, Event::Reply { tag, reply });
         }
         Ok(())
-    }
-
-    /// Returns whether `reply` names another transfer that the wallet's key has signed for the submitted
-    /// slot. The wallet's own check allows that only beyond f faulty acceptors.
-    fn is_true_accusation(
-        &self,
-        environment: &Environment,
-        tag: Tag,
-        reply: &Reply<Certificate>,
-    ) -> bool {
-        let (
-            Tag::Wallet { wallet, action, .. },
-            Reply::Outcome(Outcome::Refused(Refusal::Equivocation(other))),
-        ) = (tag, reply)
-        else {
-            return false;
-        };
-        let (Environment { checker, scenario, .. }, slot) =
-            (environment, other.transfer.get_slot());
-        let submitted = self.wallet_transfers.get(&(wallet, action)).map(|signed| &signed.transfer);
-        checker.have_devices_disagreed
-            && checker.has_owner_signed_twice(slot)
-            && submitted.is_some_and(|own| own.get_slot() == slot && *own != other.transfer)
-            && other.verify(scenario.network.get_id()).is_some()
     }
 
     fn is_tampering(&self, environment: &Environment, tag: &Tag) -> bool {

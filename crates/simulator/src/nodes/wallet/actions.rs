@@ -111,12 +111,8 @@ impl WalletNode {
                 let is_contested =
                     is_owned && matches!(self.device, Some(Device::Generator | Device::Importer));
                 environment.scheduler.coverage.add(Counter::OwnerSubmissions, is_contested.into());
-                let Environment { checker, scenario, .. } = environment;
-                let is_beyond_fault_bound = self.device.is_some()
-                    && checker.count_faulty_acceptors(scenario, slot) > scenario.get_max_faulty();
-                checker.have_devices_disagreed |= signed_count > 1 && is_beyond_fault_bound;
                 require!(
-                    signed_count == 1 || is_beyond_fault_bound,
+                    signed_count == 1,
                     ExactlyOnce,
                     "wallet {} signed twice for {slot:?}",
                     self.index
@@ -140,7 +136,6 @@ impl WalletNode {
                 if proposal.terms.is_decision && self.lose_device(environment) {
                     return Ok(());
                 }
-                environment.checker.record_proposal(proposal.slot);
                 let Environment { scenario, scheduler, .. } = environment;
                 let is_adopted = proposal.transfer.as_ref().is_some_and(|transfer| {
                     !proposal.terms.is_decision
@@ -228,17 +223,12 @@ impl WalletNode {
             matches!(request, ExpiryRequest::Confirmation(_)).into(),
         );
         checker.check_wallet_request(&request)?;
-        if checker.record_expiry_request(&request) > 1 {
-            let is_excused = self.device.is_some()
-                && checker.count_faulty_acceptors(scenario, &slot) > scenario.get_max_faulty();
-            require!(
-                is_excused,
-                ExactlyOnce,
-                "wallet {} signed a second decision for {slot:?}",
-                self.index
-            );
-            checker.have_devices_disagreed = true;
-        }
+        require!(
+            checker.record_expiry_request(&request) <= 1,
+            ExactlyOnce,
+            "wallet {} signed a second decision for {slot:?}",
+            self.index
+        );
         Ok(request)
     }
 

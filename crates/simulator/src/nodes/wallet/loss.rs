@@ -35,11 +35,7 @@ pub fn start_device_loss_step(
     index: usize,
 ) -> bool {
     let [.., lost, other] = wallets else { return false };
-    if lost.device.is_none()
-        || lost.has_restored_backup
-        || other.has_restored_backup
-        || environment.checker.have_devices_disagreed
-    {
+    if lost.device.is_none() || lost.has_restored_backup || other.has_restored_backup {
         return false;
     }
     let recovery_count = environment.scenario.uncompromised.len();
