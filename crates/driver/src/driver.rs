@@ -409,6 +409,11 @@ impl<T: Clone> Driver<T> {
         self.context.peers.estimate_vote_latency(now, validator)
     }
 
+    /// Returns the active validators whose latest votes have all been missing or useless.
+    pub fn get_refusing_validators(&self, now: Duration) -> ValidatorSet {
+        self.context.peers.get_refusing(now)
+    }
+
     /// Returns the connected validators whose votes have recently been prompt and useful.
     pub fn get_healthy_validators(&self, now: Duration) -> ValidatorSet {
         self.context.peers.get_healthy(now)

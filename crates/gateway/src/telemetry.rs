@@ -144,7 +144,7 @@ impl Telemetry {
 
     /// Must be called at a fixed interval.
     pub fn sample_validators<T: Clone>(&mut self, now: Duration, driver: &Driver<T>) {
-        let refusing = driver.get_active_validators(now) - driver.get_healthy_validators(now);
+        let refusing = driver.get_refusing_validators(now);
         for validator in driver.get_connected_validators().iter() {
             if let Some(latency) = driver.estimate_vote_latency(now, validator) {
                 self.voter_monitor.record_vote_latency(now, validator, latency);

@@ -13,7 +13,7 @@ const HORIZON: Duration = Duration::from_secs(10);
 /// The tail is the slowest one in this many records: 100 of a busy gateway's 2,000.
 const RECORDS_PER_TAIL_RECORD: usize = 20;
 
-/// Two seconds of traffic. One refusal of an honest validator makes it unhealthy for a second at most.
+/// Two seconds of traffic.
 const MIN_UNHEALTHY_SAMPLE_COUNT: usize = 40;
 
 /// The samples since the last healthy one.

@@ -24,6 +24,8 @@ const SCORE_TOLERANCE: Duration = Duration::from_millis(8);
 const FAILURE_SCORE: Duration = Duration::from_secs(1);
 /// For monitoring, a score is healthy up to four latencies plus this, the longest pause of a busy host.
 const HEALTH_MARGIN: Duration = Duration::from_millis(100);
+/// An honest validator refuses a few batches in a row while their predecessors are on the way.
+const MIN_USELESS_VOTE_COUNT: u32 = 8;
 /// The hedge delay is twice the q-th lowest score plus this, which covers a timer and a sync.
 const HEDGE_MARGIN: Duration = Duration::from_millis(4);
 /// Half of a gateway's timeout, so that the hedged request can still complete.
@@ -59,6 +61,8 @@ struct Peer {
     status: StatusProbe,
     /// A moving average of the share of a batch's certified transfers that its vote did not help.
     refusal_ratio: f32,
+    /// Its latest votes, in a row, that have helped no certified transfer.
+    useless_vote_count: u32,
     has_forged: bool,
     /// In transfers.
     retry_budget: Budget,
@@ -146,6 +150,7 @@ impl Peers {
             windows: RequestClass::ALL.map(Window::new),
             status: StatusProbe::default(),
             refusal_ratio: 0.0,
+            useless_vote_count: 0,
             has_forged: false,
             retry_budget: RETRY_BUDGET,
             dispute_budget: DISPUTE_BUDGET,
@@ -338,6 +343,8 @@ impl Peers {
     pub fn record_vote(&mut self, validator: ValidatorIndex, refused_ratio: f32) {
         let peer = self.get_peer_mut(validator);
         peer.refusal_ratio += (refused_ratio - peer.refusal_ratio) / 4.0;
+        peer.useless_vote_count =
+            if refused_ratio < 1.0 { 0 } else { peer.useless_vote_count.saturating_add(1) };
         peer.has_forged &= peer.refusal_ratio > FORGERY_EXPIRY_RATIO;
     }
 
@@ -345,6 +352,7 @@ impl Peers {
     pub fn record_forgery(&mut self, validator: ValidatorIndex) {
         let peer = self.get_peer_mut(validator);
         (peer.refusal_ratio, peer.has_forged) = (1.0, true);
+        peer.useless_vote_count = peer.useless_vote_count.saturating_add(1);
     }
 
     pub fn has_forged(&self, validator: ValidatorIndex) -> bool {
@@ -495,6 +503,18 @@ impl Peers {
                 || peer.compute_score(now, RequestClass::Vote) <= max_score
         };
         self.connected.iter().filter(is_healthy).collect()
+    }
+
+    /// Returns the active validators that give no useful vote: they are silent, reject, or refuse every transfer.
+    pub fn get_refusing(&self, now: Duration) -> ValidatorSet {
+        let is_refusing = |index: &ValidatorIndex| {
+            let peer = self.get_peer(*index);
+            let votes = &peer.windows[RequestClass::Vote as usize];
+            peer.useless_vote_count >= MIN_USELESS_VOTE_COUNT
+                || votes.is_failing()
+                || votes.estimate_latency(now) > 4 * votes.get_average_latency() + HEALTH_MARGIN
+        };
+        (self.get_active(now) - self.get_healthy(now)).iter().filter(is_refusing).collect()
     }
 
     /// Returns `None` without recent traffic, because an old latency says nothing.

@@ -1,5 +1,6 @@
 //! Validators that crash, stall, shed load or lie.
 
+use quorumpay_driver::DriverConfig;
 use quorumpay_driver::{Outcome, PendingReason, Reply, TransferClass};
 use quorumpay_protocol::{
     Announcement, Incarnation, ValidatorIndex, codec,
@@ -245,4 +246,28 @@ fn validator_has_a_bounded_rate_of_unrequested_bytes_decoded() {
     assert!((16..=25).contains(&decoded_count), "{decoded_count} MiB were decoded in a second");
     simulation.run_until_idle();
     assert_eq!(simulation.get_applied_counts(), [1000; 4]);
+}
+
+#[test]
+fn only_a_validator_without_any_useful_vote_counts_as_refusing() {
+    let refusal = Behavior::RefuseEverything(RefusalReason::SequenceGap);
+    for (behavior, honest_interval, expected_count) in [
+        (refusal, 4, 0),
+        (refusal, usize::MAX, 1),
+        (Behavior::ForgeSignatures, usize::MAX, 1),
+        (Behavior::Silent, usize::MAX, 1),
+        (Behavior::Reject(Rejection::Overloaded), usize::MAX, 1),
+    ] {
+        let config = DriverConfig { monitors_activity: true, ..DriverConfig::default() };
+        let mut simulation = Simulation::with_config(4, config);
+        simulation.run_for(10);
+        for index in 1..=19 {
+            let is_honest = index % honest_interval == 0;
+            simulation.set_behavior(0..1, if is_honest { Behavior::Honest } else { behavior });
+            simulation.submit_payment();
+            simulation.run_for(110);
+        }
+        let refusing = simulation.driver.get_refusing_validators(simulation.now);
+        assert_eq!(refusing.len(), expected_count, "{behavior:?}, {honest_interval}");
+    }
 }
