@@ -98,24 +98,27 @@ impl Reissue {
     }
 
     /// Returns the payment that raises the `reissued` sum to the proven `stranded` amount, if it is lower. Its key
-    /// depends on that sum and not on `recipient`, so two commands that have read the same sum make one payment.
+    /// depends only on this treasury's part `own_sum`, which each reissue raises, so two commands that have read the
+    /// same sum make one payment.
     pub fn plan_payment(
         &self,
+        own_sum: Amount,
         reissued: Amount,
         stranded: Amount,
         recipient: Address,
     ) -> Option<Payment> {
         let amount = stranded.checked_sub(reissued).filter(|amount| *amount > Amount::ZERO)?;
+        // The keys of release 0.5.0 have the whole sum, without "own".
         let key =
-            format!("{} after {reissued}", self.memo).parse().expect("it has at most 92 bytes");
+            format!("{} after own {own_sum}", self.memo).parse().expect("it has at most 96 bytes");
         let memo = Memo::new(self.memo.as_bytes()).expect("it has MAX_MEMO_BYTES");
         Some(Payment { key, output: Output { recipient, amount, memo } })
     }
 
-    /// Returns the reservation of the reissue that follows the `reissued` sum. Its memo is unique too, because
+    /// Returns the reservation of the reissue that follows this treasury's `own_sum`. Its memo is unique too, because
     /// a restored wallet compares only outputs.
-    pub fn plan_reservation(&self, reissued: Amount, treasury: Address) -> Payment {
-        let name = format_reservation(self.memo.as_bytes(), reissued);
+    pub fn plan_reservation(&self, own_sum: Amount, treasury: Address) -> Payment {
+        let name = format_reservation(self.memo.as_bytes(), own_sum);
         let memo = Memo::new(name.as_bytes()).expect("it has MAX_MEMO_BYTES");
         let key = name.parse().expect("a key can be as long as a memo");
         Payment { key, output: Output { recipient: treasury, amount: RESERVATION_AMOUNT, memo } }
@@ -130,7 +133,7 @@ fn format_reservation(memo: &[u8], reissued: Amount) -> String {
 /// Adds up one account's reissues among a treasury's transfers, which it takes by ascending sequence.
 ///
 /// A customer may have chosen the memo through a wallet that does not reserve it, so a payment counts only after a reservation that
-/// no other account's reissue explains. It need not match that, because its sum may include a former treasury's.
+/// no other account's reissue explains. It need not match that, because release 0.5.0 has included a former treasury's sum.
 struct ReissueCounter<'a> {
     own_memo: &'a str,
     /// By memo, for every account.
@@ -183,7 +186,7 @@ mod tests {
         let [own, other] = [lost, other].map(|seized| Reissue::new(&network, &seized));
         let reserve = |reissue: &Reissue, sum| reissue.plan_reservation(Amount(sum), treasury);
         let pay = |reissue: &Reissue, units| {
-            reissue.plan_payment(Amount::ZERO, Amount(units), recipient).unwrap()
+            reissue.plan_payment(Amount::ZERO, Amount::ZERO, Amount(units), recipient).unwrap()
         };
         let mut counter = ReissueCounter::new(own.get_memo());
         for (payment, expected) in [

@@ -286,6 +286,25 @@ fn new_treasury_counts_the_reissues_of_the_former_one() {
 }
 
 #[test]
+fn corrected_sum_of_the_former_treasury_gets_a_new_reissue() {
+    let shell = Shell::start_devnet();
+    let lost = shell.create_funded_wallet("lost", 10);
+    let successor = shell.create_funded_wallet("successor", 20);
+    shell.run_command(&format!("issuer seize {lost} --reference case-15 {KEYS}"));
+    shell.run_command(&format!("{} --output next", build_configure_command(&shell, &successor)));
+    shell.run_command(&format!("issuer submit next {}", approve_config(&shell, "next")));
+    let recipient = shell.create_funded_wallet("new", 1);
+    let recover = format!("issuer recover {lost} --to {recipient} --wallet successor");
+    let results =
+        [5, 0, 0].map(|sum| shell.run_command(&format!("{recover} --earlier-reissues {sum}")));
+    assert_eq!(
+        results.map(|mut result| result["reissued"].take()),
+        ["5.000000", "5.000000", "0.000000"]
+    );
+    shell.wait_for_balance("new", 11);
+}
+
+#[test]
 fn configuration_without_a_history_requires_the_earlier_sum() {
     let shell = Shell::start_devnet();
     let [lost, successor] = ["lost", "successor"].map(|name| shell.create_funded_wallet(name, 10));

@@ -113,8 +113,8 @@ pub fn run(arguments: Arguments, console: Console) -> CommandResult {
             return Err(CommandError::new(ErrorKind::VerificationFailed, problem));
         }
         let (mut paid, mut transfer_id) = (Amount::ZERO, None);
-        if let Some(payment) = reissue.plan_payment(reissued, stranded, recipient) {
-            let reservation = reissue.plan_reservation(reissued, treasury);
+        if let Some(payment) = reissue.plan_payment(own_sum, reissued, stranded, recipient) {
+            let reservation = reissue.plan_reservation(own_sum, treasury);
             if arguments.allow_repeat {
                 wallet.confirm_repeats(vec![reservation.key.clone(), payment.key.clone()]).await?;
             }
