@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::{
     ClientOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion,
@@ -196,15 +196,14 @@ impl ObjectStore {
         spawn_blocking(move || operation(&mut volume.lock())).await?
     }
 
-    /// Fails if the object `name` does not exist.
+    /// Fails if the object `name` does not exist or is empty.
     pub(crate) async fn check_object(&self, name: &str) -> Result<()> {
-        match self.objects.head(&name.into()).await {
-            Err(object_store::Error::NotFound { .. }) => bail!(
-                "{}/{name} no longer exists; mount its volume, or use a current copy of the store",
-                self.location
-            ),
-            result => result.map(drop).with_context(|| self.describe_failure("read", name)),
-        }
+        ensure!(
+            !self.read_prefix(name, 1).await?.is_empty(),
+            "{}/{name} no longer exists; mount its volume, or use a current copy of the store",
+            self.location
+        );
+        Ok(())
     }
 
     /// Creates or replaces the object `name`.
