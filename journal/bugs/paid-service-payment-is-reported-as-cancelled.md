@@ -15,7 +15,7 @@ After the upgrade and a move to a host without the watermarks, a repeat answered
 
 ## An instance of 0.5.0 beside upgraded ones
 
-Such an instance shares the PostgreSQL store, and keeps the flag when it accepts missing transfers. So the flag now holds the next sequence and the number of missing transfers at the last commit of this release.
+Such an instance shares the PostgreSQL store, and keeps the flag when it accepts missing transfers. On processes, the paid payment was then `cancelled` again. So the flag now holds the next sequence and the number of missing transfers at the last commit of this release.
 An account that is opened with other values loses it. Transfers go missing only when the sequence rises, and an acceptance resets their number, so one of the two differs.
 
 The test is `history_that_release_0_5_has_changed_is_not_tracked`. The cost is 16 bytes in each account's state. An account that an instance of 0.5.0 has paid from counts as one of that release.

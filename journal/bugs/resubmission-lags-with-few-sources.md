@@ -16,4 +16,7 @@ It was a known issue of release 0.5.0.
 
 **Test.** `lists_of_validators_outside_the_sources_settle_records`, in which no submission confirms anything. The test of a large backlog now empties the other archives, which would settle it.
 
+On processes, 4 validators with 5,000 accounts made 1,500 payments/s for 21 s with `batch_delay_ms = 1`, and an indexer had one source and a retention of 3 s. Before, 7,280 of 12,656 records were overdue 4 s after the load.
+With the fix, none of 9,380 were. That is one run each, of a release and a dev build, on 32 cores at a load of about 110.
+
 **Cost.** One connection to each other validator, with four requests per second and 32 bytes for each record.

@@ -6,8 +6,8 @@
 
 **Cause.** Each address waited 5 s for that indexer's count, 16 at a time.
 
-**Fix.** After a failure that has taken 3 s, an indexer is skipped for 30 s, unless it is the only one left for an address. A quick refusal may concern one address, so it skips nothing.
+**Fix.** After a failure that has taken 3 s, an indexer is skipped for 15 s. A quick refusal may concern one address, so it skips nothing.
 
 **Test.** `silent_indexer_is_not_awaited_for_each_added_address` counts the requests.
 
-**Cost.** For those 30 s, the first indexer's counts are not compared with that one's, as while it is down.
+**Cost.** A sole indexer that has stalled once delays the earlier payments by 15 s.

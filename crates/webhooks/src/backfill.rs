@@ -1,7 +1,7 @@
 //! Reads the payments that an address has received before it was added to the feed.
 //!
-//! Indexers can lack different credits. So each current one is read at once, until one has had all credits or
-//! none is left. An address that waits for an indexer delays no other.
+//! Indexers can lack different credits. So each current one is read at once, until one that has caught up has had
+//! all credits, or none is left. An address that waits for an indexer delays no other.
 
 use std::{cmp::Reverse, collections::HashSet};
 
@@ -31,6 +31,7 @@ pub fn read_earlier_payments(
     let mut backfills = Vec::from_iter(addresses.iter().map(|address| Backfill {
         address: *address,
         unread_indexes: Partition::select_indexes(&partitions, address),
+        lagging_indexes: Vec::new(),
         max_total: 0,
         returned_ids: HashSet::new(),
     }));
@@ -53,6 +54,8 @@ pub fn read_earlier_payments(
 struct Backfill {
     address: Address,
     unread_indexes: Vec<usize>,
+    /// The indexers that seemed to have all credits, and are read again once they have caught up.
+    lagging_indexes: Vec<usize>,
     /// The highest count that an indexer has stated.
     max_total: u64,
     returned_ids: HashSet<(TransferId, u16)>,
@@ -69,6 +72,12 @@ impl Reader<'_> {
     /// Reads the indexers that are current. Returns `backfill` if another one may have more credits.
     async fn read_address(&self, mut backfill: Backfill) -> Option<Backfill> {
         let address = backfill.address;
+        for index in backfill.lagging_indexes.clone() {
+            if self.counter.probe_indexer(index, address).await {
+                backfill.lagging_indexes.retain(|other| *other != index);
+                backfill.unread_indexes.push(index);
+            }
+        }
         let mut counts = self.counter.read_credit_counts(&backfill.unread_indexes, address).await;
         counts.sort_by_key(|count| (count.absent_count, Reverse(count.total)));
         backfill.max_total =
@@ -79,10 +88,12 @@ impl Reader<'_> {
                 continue;
             }
             backfill.unread_indexes.retain(|index| *index != count.index);
-            if count.absent_count > 0 || count.total < backfill.max_total {
-                if !backfill.unread_indexes.is_empty() {
-                    continue;
-                }
+            let has_all = count.absent_count == 0 && count.total >= backfill.max_total;
+            if !(has_all && count.has_caught_up || backfill.unread_indexes.is_empty()) {
+                backfill.lagging_indexes.extend(has_all.then_some(count.index));
+                continue;
+            }
+            if !has_all && backfill.lagging_indexes.is_empty() {
                 let address = self.indexers.get_network().format_address(&address);
                 tracing::warn!(address, "every indexer lacks a part of an added address's history");
             }

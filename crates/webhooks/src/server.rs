@@ -169,13 +169,12 @@ impl PaymentSource {
     async fn start_without_init(&self, mut task: EndpointTask) -> Result<EndpointTask> {
         let event = wait_for_event(&mut self.open_latest_feed(), &task.name, || {}).await;
         let counter = CreditCounter::new(&self.indexers);
-        let count_credits = async |address| counter.wait_for_credit_count(address).await;
-        let mut counts = stream::iter(self.addresses.iter().copied())
-            .map(count_credits)
+        let mut results = stream::iter(self.addresses.iter().copied())
+            .map(|address| counter.has_any_credit(address))
             .buffer_unordered(MAX_CONCURRENT_ADDRESSES);
-        while let Some(count) = counts.next().await {
+        while let Some(has_credit) = results.next().await {
             ensure!(
-                count == 0,
+                !has_credit,
                 "endpoint {:?} has no cursor in `data_directory`, and `start = \"latest\"` would skip \
                  payments. Mount that volume. If the outbox is lost, set `start = \"oldest\"`. If the \
                  endpoint is new, run `quorumpay webhooks init`",

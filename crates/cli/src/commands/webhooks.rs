@@ -21,7 +21,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Store where each new endpoint starts. With `start = "latest"`, it skips the earlier payments.
+    /// Store where each new endpoint starts, and the addresses of each outbox of 0.5.0. With `start = "latest"`, it skips the earlier payments.
     Init {
         /// The configuration file.
         #[arg(long, value_name = "FILE")]

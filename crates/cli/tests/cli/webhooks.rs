@@ -15,6 +15,7 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use quorumpay_protocol::{CertificateFile, Network, testing::TestNetwork};
+use redb::{Database, ReadableDatabase, ReadableTableMetadata, TableDefinition};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use standardwebhooks::Webhook;
@@ -322,6 +323,24 @@ async fn start_indexer_with_gap(
     reference: &'static str,
     is_up: Arc<AtomicBool>,
 ) -> String {
+    let edit_document = move |document: &mut Value| {
+        if let Some(Value::Array(entries)) = document.get_mut("entries") {
+            entries.retain(|entry| entry["memo_hex"] == hex::encode(reference));
+        }
+        document["gap"] = json!({
+            "expired_transfer_count": "0", "expired_credit_count": "1",
+            "missing_transfer_count": "0", "missing_credit_count": "0",
+        });
+    };
+    start_indexer_proxy(shell, is_up, edit_document).await
+}
+
+/// Starts a proxy of the devnet's indexer that serves pages and counts while `is_up`, and no stream.
+async fn start_indexer_proxy(
+    shell: &Shell,
+    is_up: Arc<AtomicBool>,
+    edit_document: impl Fn(&mut Value) + Clone + Send + Sync + 'static,
+) -> String {
     let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
     let (upstream, listener) =
         (network.get_file().indexers[0].clone(), TcpListener::bind("127.0.0.1:0").await.unwrap());
@@ -331,13 +350,7 @@ async fn start_indexer_with_gap(
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         let response = client.get(format!("{upstream}{uri}")).send().await.unwrap();
         let mut document: Value = response.json().await.unwrap();
-        if let Some(Value::Array(entries)) = document.get_mut("entries") {
-            entries.retain(|entry| entry["memo_hex"] == hex::encode(reference));
-        }
-        document["gap"] = json!({
-            "expired_transfer_count": "0", "expired_credit_count": "1",
-            "missing_transfer_count": "0", "missing_credit_count": "0",
-        });
+        edit_document(&mut document);
         Ok::<_, StatusCode>(Json(document))
     };
     let router = Router::new().route("/v1/accounts/{address}/{route}", get(handle_request));
@@ -371,13 +384,19 @@ async fn added_address_gets_the_credits_of_each_indexer_with_a_gap() {
     receiver.wait_for_attempts(204, "late", 1).await;
 }
 
+const COMPLETE_ADDRESSES: TableDefinition<[u8; 32], ()> = TableDefinition::new("addresses");
+
+fn open_outbox(shell: &Shell) -> Database {
+    let disk = quorumpay_storage::OsDisk::new(shell.get_path("outboxes"));
+    quorumpay_wallet::FileStore::open_database(&disk, "shop.redb", 1 << 20).unwrap()
+}
+
 /// Removes what release 0.5.0 has not stored from the outbox of the endpoint `shop`.
 fn downgrade_outbox(shell: &Shell) {
-    let disk = quorumpay_storage::OsDisk::new(shell.get_path("outboxes"));
-    let database = quorumpay_wallet::FileStore::open_database(&disk, "shop.redb", 1 << 20).unwrap();
+    let database = open_outbox(shell);
     let transaction = database.begin_write().unwrap();
-    transaction.delete_table(redb::TableDefinition::<[u8; 32], ()>::new("addresses")).unwrap();
-    let properties = redb::TableDefinition::<&str, &str>::new("properties");
+    transaction.delete_table(COMPLETE_ADDRESSES).unwrap();
+    let properties = TableDefinition::<&str, &str>::new("properties");
     transaction.open_table(properties).unwrap().remove("start_time_ms").unwrap();
     transaction.commit().unwrap();
 }
@@ -449,4 +468,55 @@ async fn silent_indexer_is_not_awaited_for_each_added_address() {
     receiver.wait_for_attempts(204, "added", ADDRESS_COUNT).await;
     let request_count = connections.lock().unwrap().len();
     assert!(request_count < ADDRESS_COUNT, "request_count is {request_count}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn added_address_is_complete_only_at_an_indexer_that_has_caught_up() {
+    let shell = Shell::start_devnet();
+    let [shop, till] = ["shop", "till"].map(|name| shell.create_wallet(name));
+    let receiver = Receiver::start(build_secret(1), 204).await;
+    pay_indexed_order(&shell, "till", &till, "early");
+    write_config(&shell, &receiver, &[&shop], "oldest");
+    let process = shell.spawn_command("webhooks --config hooks.toml");
+    pay_order(&shell, &shop, "first");
+    receiver.wait_for_attempts(204, "first", 1).await;
+    drop(process);
+
+    // The first indexer fails until the second, which lacks the credit, has stated its count.
+    let is_up = Arc::new(AtomicBool::new(false));
+    let first = start_indexer_proxy(&shell, is_up.clone(), |_| {}).await;
+    let omit_credit = move |document: &mut Value| {
+        if let Some(count) = document.get_mut("credit_count") {
+            *count = json!("0");
+            is_up.store(true, SeqCst);
+        }
+    };
+    let second = start_indexer_proxy(&shell, Arc::new(true.into()), omit_credit).await;
+    let write_indexers = |addresses: &[&String], first: &str, second: &str| {
+        write_config(&shell, &receiver, addresses, "oldest");
+        let indexers = format!("indexers = [{{ url = {first:?} }}, {{ url = {second:?} }}]\n");
+        shell.write_file("hooks.toml", indexers + &shell.read_file("hooks.toml"));
+    };
+    write_indexers(&[&shop, &till], &first, &second);
+    let process = shell.spawn_command("webhooks --config hooks.toml");
+    receiver.wait_for_attempts(204, "early", 1).await;
+    drop(process);
+
+    // An indexer that has caught up needs no other.
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let down = start_indexer_proxy(&shell, Arc::default(), |_| {}).await;
+    write_indexers(
+        &[&shop, &till, &shell.create_wallet("desk")],
+        &network.get_file().indexers[0],
+        &down,
+    );
+    wait_until(async || {
+        let process = shell.spawn_command("webhooks --config hooks.toml");
+        tokio::time::sleep(std::time::Duration::from_secs(15)).await;
+        drop(process);
+        let database = open_outbox(&shell);
+        let table = database.begin_read().unwrap().open_table(COMPLETE_ADDRESSES).unwrap();
+        (table.len().unwrap() == 3).then_some(())
+    })
+    .await;
 }

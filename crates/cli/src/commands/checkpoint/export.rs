@@ -38,7 +38,7 @@ pub struct Arguments {
     /// Write the proof of this account, for `checkpoint verify`, instead of all balances.
     #[arg(long, value_name = "ADDRESS")]
     account: Option<String>,
-    /// Read this `checkpoint.*` file of a validator instead of asking the network.
+    /// Read this `checkpoint.*` file of a validator, and ask the network only for the issuer's orders.
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
 }
