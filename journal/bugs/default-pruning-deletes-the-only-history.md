@@ -39,4 +39,4 @@ A later reproduction fills 64 MiB with 81 MB of transfers, without either settin
 | Delete the oldest records as a last resort | It is the bug above. |
 | Compress the records | Signatures and memos are incompressible in general, so it only moves the limit. |
 | Keep each record at only f + 1 validators | It triples the time, and f faults would leave one copy. |
-| Refuse to start without either setting | Every such validator of 0.5.0 would stop at its upgrade. Naming a stopped exporter passes the check, and fills the disk as well. |
+| Refuse to start without either setting | Every such validator of 0.5.0 would stop at its upgrade. `devnet` would need a setting too, which the reproduction inherits. Naming a stopped exporter passes the check, and fills the disk as well. |

@@ -57,7 +57,23 @@ Tests: `conflicting_transfer_that_was_only_shed_prevents_completion`, and `shed_
 
 **Validators with a fifth of a core lose over a quarter of their goodput during the attack,** and just fail to read all of it. Up to 128 MiB of memory after an overload, and up to 6% of a core for each class that is being shed. A flooder's refusals come up to 20 s late.
 
-The promise cannot hold without limits, because a transfer that no validator remembers equals one that was never sent. The evidence is lost at a restart, beyond about 23,000 shed requests per second (times its usage, below one core),
+The promise cannot hold without limits, because a transfer that no validator remembers equals one that was never sent. The evidence is lost at a crash, beyond about 23,000 shed requests per second (times its usage, below one core),
 and when over 300,000 later transfers have displaced it. Relays can lag that far if every validator is overloaded for over a minute. Anyone can cause the last two with forgeries. A transfer that only a gateway has shed reaches no validator. In every case, at most one half is certified.
 
-`known_issue_restart_drops_a_shed_conflict` shows the first. No fix was built. Writing the buffer at a shutdown would not cover a kill, and writing it continuously costs an overloaded validator about 5 MB/s (calculated).
+## A restart lost the evidence
+
+**Found by** a model that restarted validators during that attack: 35 of 28,680 slots got one certificate. We got 45 with restarts, and none without them.
+
+A validator now writes its shed transfers to `shed-transfers` at a shutdown, and the next start reads and deletes that file. Writing them continuously was not built: it costs an overloaded validator about 5 MB/s (calculated).
+
+These runs have 4 validators on two cores, 200,000 accounts, 700 equivocations/s for 40 s, pauses of 150 ms, and 5 to 10 restarts with SIGTERM. They use development builds at a load average of 35 to 90, which also differ by 20 minutes of other changes.
+The first two pairs alternated, and the others ran side by side with equal random choices.
+
+| build | certified of about 28,700 slots |
+| --- | --- |
+| Before | 0, 173, 188, 0, 102 |
+| With the file, of up to 370 kB in one run | 24, 0, 56, 0, 0 |
+
+The rest is not traced. By reading, a validator that stops also drops its unread requests, and gets none while it is down.
+
+`shed_conflict_outlasts_a_shutdown` is the test, and `known_issue_crash_drops_a_shed_conflict` shows the limit.

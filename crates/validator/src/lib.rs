@@ -18,6 +18,7 @@ mod retention;
 mod round_robin;
 mod scrub;
 mod server;
+mod shed_file;
 mod standby;
 mod start;
 mod store;

@@ -7,8 +7,8 @@ use std::{
 
 use quorumpay_ledger::count_base_rows;
 use quorumpay_storage::{
-    ArchiveReader, BLOCK_SIZE, CommitPosition, SegmentAllocator, SnapshotWriter, StorageError,
-    WATERMARK_NAME, list_snapshot_files,
+    ArchiveReader, BLOCK_SIZE, CommitPosition, Disk, SegmentAllocator, SnapshotWriter,
+    StorageError, WATERMARK_NAME, list_snapshot_files,
 };
 
 use crate::{
@@ -88,6 +88,10 @@ impl Maintenance {
             catch_up_limit_bytes: u64::MAX,
             marker_name: None,
         }
+    }
+
+    pub(crate) fn get_data_disk(&self) -> Arc<dyn Disk> {
+        self.disks.data.clone()
     }
 
     pub fn get_retention(&self) -> &Retention {

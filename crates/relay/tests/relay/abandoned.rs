@@ -186,21 +186,33 @@ fn known_issue_junk_displaces_a_shed_conflict() {
     assert_eq!(applied_count, 0, "known issue: junk displaces a shed conflict");
 }
 
-#[test]
-#[should_panic(expected = "known issue: a restart drops a shed conflict")]
-fn known_issue_restart_drops_a_shed_conflict() {
+/// Returns whether relays complete a transfer whose conflict only a validator that has since restarted has shed.
+fn is_completed_after_restart(is_killed: bool) -> bool {
     let mut cluster = Cluster::start(4);
     cluster.lock_transfers(0..2, &sign_transfers(&cluster, 0..1, 1));
     let conflicts = sign_transfers(&cluster, 0..1, 2);
     shed_transfers(&mut cluster, 3..4, &conflicts);
+    let (disk, now) = (cluster.nodes[3].data.clone(), cluster.now);
+    if !is_killed {
+        cluster.nodes[3].get_components().validator.save_shed_transfers(&disk);
+    }
     cluster.stop_validator(3);
     cluster.start_validator(3);
+    cluster.nodes[3].get_components().validator.load_shed_transfers(&disk, now);
+    assert!(!disk.save_image().contains_key("shed-transfers"));
     cluster.run_for(15 * SECOND);
-    assert_eq!(
-        cluster.get_status(0).applied_count,
-        0,
-        "known issue: a restart drops a shed conflict"
-    );
+    cluster.get_status(0).applied_count > 0
+}
+
+#[test]
+fn shed_conflict_outlasts_a_shutdown() {
+    assert!(!is_completed_after_restart(false));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a crash drops a shed conflict")]
+fn known_issue_crash_drops_a_shed_conflict() {
+    assert!(!is_completed_after_restart(true), "known issue: a crash drops a shed conflict");
 }
 
 #[test]

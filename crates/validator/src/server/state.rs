@@ -20,6 +20,7 @@ use super::{
     socket_load::SocketLoad,
 };
 use crate::{Commit, Effect, Event, Job, TrafficClass, Validator};
+use quorumpay_storage::Disk;
 
 /// Jobs, replies and the commit are released after this time, even if more steps are ready.
 const MAX_TURN_DURATION: Duration = Duration::from_micros(300);
@@ -39,6 +40,13 @@ pub struct StateTask {
     pub load: LoadState,
     /// Set by [`Input::Stop`].
     pub stop_deadline: Option<Duration>,
+    pub data_disk: Arc<dyn Disk>,
+}
+
+impl Drop for StateTask {
+    fn drop(&mut self) {
+        self.validator.save_shed_transfers(&*self.data_disk);
+    }
 }
 
 /// What the limits of side traffic follow.

@@ -69,6 +69,7 @@ impl Threads {
         socket_load: Arc<SocketLoad>,
     ) -> Result<(Self, StateTask)> {
         let (inboxes, inputs) = create_queues();
+        let data_disk = maintenance.get_data_disk();
         let ((running, running_receiver), scrub_interval) = (bounded(0), settings.scrub_interval);
         let state = Arc::new(SharedState::new(inboxes.events.clone()));
         let mut threads = Self { inboxes, state, handles: Vec::new(), running };
@@ -117,7 +118,7 @@ impl Threads {
                 commits.iter().try_for_each(|commit| committer.run_commits(commit, &state, || true))
             })?;
         }
-        let state = StateTask {
+        let mut state = StateTask {
             validator,
             inputs,
             router,
@@ -128,7 +129,9 @@ impl Threads {
             clock: Clock::new(),
             load: LoadState::default(),
             stop_deadline: None,
+            data_disk,
         };
+        state.validator.load_shed_transfers(&*state.data_disk, state.clock.now());
         Ok((threads, state))
     }
 

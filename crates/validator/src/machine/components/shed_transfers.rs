@@ -69,18 +69,28 @@ impl ShedTransfers {
         }
         for signed in &batch.transfers {
             self.insertion_budget.withdraw_cost(now, signed.transfer.count_outputs());
-            let slot = *signed.transfer.get_slot();
-            let kept = self.transfers.entry(slot).or_default();
-            if kept.is_empty() {
-                self.arrivals.push_back((now, slot));
-            }
-            if kept.len() < MAX_TRANSFERS_PER_SLOT && !kept.contains(signed) {
-                kept.reserve_exact(1);
-                kept.push(signed.clone());
-                self.byte_count += estimate_entry_bytes(signed);
-            }
+            self.insert_transfer(now, signed);
         }
         self.evict_oldest(now);
+    }
+
+    pub fn insert_transfer(&mut self, now: Duration, signed: &SignedTransfer) {
+        let slot = *signed.transfer.get_slot();
+        let kept = self.transfers.entry(slot).or_default();
+        if kept.is_empty() {
+            self.arrivals.push_back((now, slot));
+        }
+        if kept.len() < MAX_TRANSFERS_PER_SLOT && !kept.contains(signed) {
+            kept.reserve_exact(1);
+            kept.push(signed.clone());
+            self.byte_count += estimate_entry_bytes(signed);
+        }
+    }
+
+    /// Removes all transfers, and returns them oldest first.
+    pub fn take_transfers(&mut self) -> Vec<SignedTransfer> {
+        let Self { mut transfers, arrivals, .. } = std::mem::take(self);
+        arrivals.iter().filter_map(|(_, slot)| transfers.remove(slot)).flatten().collect()
     }
 
     /// Drops the slots that exceed [`MAX_BYTES`] or [`MAX_AGE`].

@@ -143,6 +143,10 @@ impl Validator {
         }
     }
 
+    pub(crate) fn get_shed_transfers_mut(&mut self) -> &mut ShedTransfers {
+        &mut self.shed_transfers
+    }
+
     pub fn handle_event(&mut self, now: Duration, event: Event) {
         self.context.now = now;
         match event {
