@@ -560,6 +560,10 @@ async fn freeze_holds_across_a_restart_an_installation_and_a_recovery() {
     let marker = test.keys.sign_transfer(2, 0, &[(0, 1)]);
     validator.kill().await.unwrap();
     test.settle_transfer(marker.clone()).await;
+    // A validator that has yet to apply it has no certificate either.
+    for index in 0..3 {
+        test.wait_for_status(index, |status| status.applied_count == 1).await;
+    }
     let mut transfer_count = 1;
     for index in 0..3 {
         wait_until(async || {
