@@ -213,7 +213,12 @@ async fn search_and_totals_reject_endless_empty_or_repeated_pages() {
     test.assert_converges(1).await;
     let url = &test.get_network().get_file().indexers[0];
     let search = "search --from 2020-01-01";
-    for (command, is_empty) in [(search, false), (search, true), ("totals", true)] {
+    // With the option, they take the indexer's result for a short history too. Without it, they read the history.
+    let cases = [(search, false), (search, true), ("totals", true)];
+    let options = ["--accept-missing-history ", ""];
+    for (option, (command, is_empty)) in
+        options.into_iter().flat_map(|option| cases.map(|case| (option, case)))
+    {
         let first_page = OnceLock::new();
         let proxy_url = start_lying_indexer(url.clone(), move |path, body| {
             if path.contains("/counts") {
@@ -222,19 +227,16 @@ async fn search_and_totals_reject_endless_empty_or_repeated_pages() {
             let page = first_page.get_or_init(|| {
                 let mut page: Value = serde_json::from_slice(body).unwrap();
                 if is_empty {
-                    page[if command == search { "entries" } else { "days" }] = json!([]);
+                    page[if path.contains("/totals") { "days" } else { "entries" }] = json!([]);
                 }
                 page["cursor"] = "00".into();
                 page
             });
             *body = page.to_string().into();
         });
-        // With this option, they take the indexer's result for a short history too.
-        let command = format!(
-            "wallet {command} --wallet payee --accept-missing-history --indexer {proxy_url}"
-        );
+        let command = format!("wallet {command} --wallet payee {option}--indexer {proxy_url}");
         let message = shell.expect_error(7, &command);
-        assert!(message.contains("pages without an end"), "{message}");
+        assert!(option.is_empty() || message.contains("pages without an end"), "{message}");
     }
 }
 
