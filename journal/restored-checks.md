@@ -35,6 +35,9 @@ Asserting a counter on one seed was rejected: every change to a message or a tim
 | Two devices could sign twice after more than f lies and disk losses | Deleted, since recoveries restore proposals |
 | Only `expired` and `cancelled` were compared with the ledger | So is `not_sent`, and all three with every quorum of votes |
 
+A model that reviewed these changes found that the new rule accepted a slot that is withheld again after it was shown, which is fixed. It also objected that a seized account's slot is now exempt even with a record.
+That stands: a durable record fails the comparison of the accounts until all have applied it, and without one, the seizure forbids every vote.
+
 The changes to the guarantees narrow one promise: a copy that runs at the same time can make a cancelled payment, which the page lists as a known issue.
 
 ## What the stricter checks showed

@@ -243,6 +243,12 @@ FALSIFICATIONS: dict[str, list[Changes]] = {
         withhold_account(7) | wipe_validator(6, "rotate_key"),
         withhold_account(7, MERCHANT) | wipe_validator(6),
         withhold_account(7, sequence=1) | wipe_validator(6),
+        # It withholds the slot, shows it as applied at time 5, and withholds it again.
+        wipe_validator(3.5)
+        | {
+            "direct_reads": withhold_account(4)["direct_reads"]
+            + withhold_account(7)["direct_reads"]
+        },
         # The validator has recovered before the transfer is signed.
         withhold_account(2.5) | wipe_validator(2.2),
     ],

@@ -118,11 +118,14 @@ def check_withholding_follows_recovery(evidence: Evidence) -> Iterator[str]:
         reads = [read for read in all_reads if read.validator == validator]
         # For each disk loss and account, the reads after that loss that have ended first.
         first_reads: dict[tuple[float, bytes], SignedRead] = {}
+        first_shown_times: dict[tuple[float, bytes], float] = {}
         recovery_ends: dict[float, float] = {}
         for read in sorted(reads, key=lambda read: read.end, reverse=True):
             loss = max((time for time in losses if time < read.start), default=-math.inf)
             recovery_ends[loss] = read.end
             first_reads.update(dict.fromkeys(((loss, key) for key in read.accounts), read))
+            shown = (key for key, state in read.accounts.items() if not state.is_withheld())
+            first_shown_times.update(dict.fromkeys(((loss, key) for key in shown), read.end))
         for read in reads:
             loss = max((time for time in losses if time < read.end), default=-math.inf)
             for slot in read.list_withheld_slots():
@@ -131,7 +134,8 @@ def check_withholding_follows_recovery(evidence: Evidence) -> Iterator[str]:
                     first.end >= read.start
                     or first.accounts[slot.sender] == read.accounts[slot.sender]
                 )
-                if loss not in losses or not is_inherited:
+                was_shown = first_shown_times.get((loss, slot.sender), math.inf) < read.start
+                if loss not in losses or not is_inherited or was_shown:
                     yield f"validator {validator} at {read.end:.3f} withholds {slot}"
 
 
