@@ -7,6 +7,6 @@
 **Cause.** The service passes a repeat to the wallet only if its expiry time has changed, and the wallet takes the repeat of such a payment for a new request.
 Where it did not, as after `list_unfinished` in an SDK, it dropped the new expiry time.
 
-**Fix.** The service's wallets always need a confirmation, and a blocked payment stores its expiry time. It expires when it is confirmed too late.
+**Fix.** The service's wallets always need a confirmation, and a blocked payment stores its expiry time. At that time it returns to the queue and expires. Before, it stayed `blocked` until the user acted.
 
-**Tests.** `expiry_time_does_not_confirm_a_blocked_payment` and `blocked_payment_keeps_the_expiry_time_of_a_repeat`. **Cost.** None.
+**Tests.** `expiry_time_does_not_confirm_a_blocked_payment`, `blocked_payment_keeps_the_expiry_time_of_a_repeat` and `blocked_payment_expires_without_a_confirmation`. **Cost.** None.

@@ -93,8 +93,12 @@ impl<S: Store> Dispatcher<S> {
         let (progress, progress_receiver) = watch::channel(Ok(machine.get_progress()));
         let (call_sender, calls) = mpsc::channel(MAX_STEP_COMMANDS);
         let validator_count = machine.get_network().get_committee().get_size();
-        let handle =
-            WalletHandle { calls: call_sender, progress: progress_receiver, validator_count };
+        let handle = WalletHandle {
+            calls: call_sender,
+            progress: progress_receiver,
+            validator_count,
+            restores: watch::Sender::new(()),
+        };
         (
             Self {
                 machine,

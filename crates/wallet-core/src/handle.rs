@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorumpay_protocol::{
     Address, Amount, Certificate, CertificateFile, Sequence, Slot, preflight::VerifiedPreflight,
 };
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
     FailedPayment, IdempotencyKey, Payment, PaymentQuote, PaymentRequest, Progress, Receipt,
@@ -19,6 +19,8 @@ pub struct WalletHandle {
     pub(crate) calls: mpsc::Sender<Call>,
     pub(crate) progress: ProgressReceiver,
     pub(crate) validator_count: usize,
+    /// Each running restore holds a receiver.
+    pub(crate) restores: watch::Sender<()>,
 }
 
 impl WalletHandle {
@@ -57,8 +59,9 @@ impl WalletHandle {
     }
 
     /// Like [`Self::pay`], but fails with [`WalletError::RefundExceeded`] if this store's refunds of the
-    /// original payment would exceed it.
+    /// original payment would exceed it. It waits for a running restore, which may import further refunds.
     pub async fn refund(&self, refund: Refund) -> Result<Receipt, WalletError> {
+        self.restores.closed().await;
         self.send_command(Command::Refund(refund.into())).await?.remove(0).wait_for_receipt().await
     }
 
@@ -183,6 +186,12 @@ impl WalletHandle {
     /// the user's explicit confirmation.
     pub async fn accept_missing_history(&self) -> Result<(), WalletError> {
         self.send_command(Command::AcceptMissingHistory).await.map(drop)
+    }
+
+    /// Delays [`Self::refund`] until the result is dropped. Hold it during a restore and its import of the history.
+    #[must_use]
+    pub fn delay_refunds(&self) -> impl Send + use<> {
+        self.restores.subscribe()
     }
 
     /// Finds the account's sequence, and completes the pending transfer if a validator holds one.

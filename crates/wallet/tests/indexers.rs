@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorumpay_client::{Client, ClientConfig, Route};
 use quorumpay_indexer_client::{ClientError, IndexerClient};
-use quorumpay_protocol::testing::TestNetwork;
+use quorumpay_protocol::{Sequence, Slot, Transfer, testing::TestNetwork};
 use quorumpay_testkit::{Role, ServedCluster};
 use quorumpay_wallet::*;
 use tokio::{
@@ -59,4 +59,29 @@ async fn refused_credential_is_signed_again_for_the_time_of_the_validators() {
     wallet.restore_sequence(RestorePolicy::Quorum).await.unwrap();
     let error = wallet.import_history(&urls).await.unwrap_err();
     assert!(error.to_string().contains("does not retain 1 "), "{error}");
+}
+
+#[tokio::test]
+async fn confirmed_refund_waits_for_the_history_of_a_running_restore() {
+    let cluster = ServedCluster::start(TestNetwork::new(4, &[100, 100]), Role::Public);
+    let (network, key) = (cluster.test.network.clone(), TestNetwork::derive_account_key(0));
+    let config =
+        ClientConfig { timeout: Duration::from_secs(60), ..ClientConfig::new(Route::Direct) };
+    let client = Client::connect(network.clone(), config);
+    let credit = cluster.test.certify_transfer(&cluster.test.sign_transfer(1, 0, &[(0, 50)]));
+    let refund = Refund::new(&network, &credit.into(), None).unwrap();
+    // Another store has refunded the whole payment.
+    let slot = Slot { sender: (&key).into(), sequence: Sequence::ZERO };
+    let transfer = Transfer::new(slot, vec![refund.get_payment().output.clone()]).unwrap();
+    let certificate = cluster.test.certify_transfer(&transfer.sign(network.get_id(), &key));
+    client.submit_certificate(certificate).await.unwrap();
+
+    let mut store = MemoryStore::default();
+    initialize_store(&mut store, (&key).into(), KeyOrigin::Imported).unwrap();
+    let wallet = Wallet::start(WalletMachine::open(network, key, store, [0; 32]).unwrap(), client);
+    wallet.confirm_repeats(vec![refund.get_payment().key.clone()]).await.unwrap();
+    let (progress, result) =
+        tokio::join!(biased; wallet.restore(RestorePolicy::Quorum), wallet.refund(refund));
+    assert_eq!(progress.unwrap().missing_transfer_count, 0);
+    assert!(matches!(result, Err(WalletError::RefundExceeded { .. })), "{result:?}");
 }

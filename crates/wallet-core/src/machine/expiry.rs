@@ -101,7 +101,14 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn get_next_expiry_time(&self) -> Option<Duration> {
         let WallClock { time, unix_time } = self.wall_clock;
         let delayed = self.get_delayed_expiry_time();
-        let next_expiry = self.state.queue.get_next_expiry().into_iter().chain(delayed).min()?;
+        let next_expiry = self
+            .state
+            .queue
+            .get_next_expiry()
+            .into_iter()
+            .chain(self.state.detached.get_next_expiry())
+            .chain(delayed)
+            .min()?;
         Some(next_expiry.saturating_add(time).saturating_sub(unix_time))
     }
 

@@ -552,3 +552,24 @@ fn blocked_payment_keeps_the_expiry_time_of_a_repeat() {
     machine.confirm_repeats(["a".parse().unwrap()]);
     assert!(is_reported_unpaid(&model.run_machine(&mut machine)));
 }
+
+#[test]
+fn blocked_payment_expires_without_a_confirmation() {
+    for is_reopened in [false, true] {
+        let mut model = Model::new(100);
+        let (mut newer, backup) = back_up_request(&mut model, build_request(Some(EXPIRY)));
+        model.cancel_payments(&mut newer, &["a"]).unwrap();
+        let mut machine = model.open_default(backup.clone());
+        while !machine.is_possibly_cancelled(&"a".parse().unwrap()) {
+            model.run_actions(&mut machine, 1).unwrap();
+        }
+        machine.commit_changes().unwrap();
+        if is_reopened {
+            machine = model.open_default(backup);
+        }
+        // The model advances its time to each timeout.
+        let results = model.run_machine(&mut machine);
+        assert!(is_reported_unpaid(&results) && model.now >= EXPIRY, "{results:?}");
+        assert_eq!(model.get_paid_memos(), ["earlier"]);
+    }
+}

@@ -5,7 +5,10 @@
 //! | [`PaymentState::Cancelling`] | awaits the evidence that it is never paid |
 //! | [`PaymentState::Blocked`] | may have been cancelled by a newer copy, and awaits the user's decision |
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use super::{CertificateCache, State, StoreKey, StoredStatus};
 use crate::{
@@ -19,6 +22,8 @@ pub(crate) struct DetachedPayments {
     /// Each with its number in the order of arrival.
     entries: Vec<(u64, QueuedPayment)>,
     indexes: BTreeMap<IdempotencyKey, usize>,
+    /// An index of the entries with [`Lifetime::Until`], which are all blocked.
+    expiries: BTreeSet<(Duration, IdempotencyKey)>,
     next_number: u64,
     cancelling_count: usize,
     /// The payments that have become blocked since the last poll.
@@ -36,6 +41,10 @@ impl DetachedPayments {
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    pub fn get_next_expiry(&self) -> Option<Duration> {
+        self.expiries.first().map(|(expires_at, _)| *expires_at)
     }
 
     pub fn count_cancelling(&self) -> usize {
@@ -60,8 +69,16 @@ impl DetachedPayments {
     fn push_entry(&mut self, number: u64, entry: QueuedPayment) {
         self.next_number = self.next_number.max(number.saturating_add(1));
         self.cancelling_count += usize::from(entry.state.is_cancelling());
+        self.expiries.extend(build_expiry_key(&entry));
         self.indexes.insert(entry.payment.key.clone(), self.entries.len());
         self.entries.push((number, entry));
+    }
+}
+
+fn build_expiry_key(entry: &QueuedPayment) -> Option<(Duration, IdempotencyKey)> {
+    match entry.lifetime {
+        Lifetime::Until(expires_at) => Some((expires_at, entry.payment.key.clone())),
+        _ => None,
     }
 }
 
@@ -121,6 +138,7 @@ impl<S: Store> State<S> {
         let Some(index) = self.detached.indexes.remove(key) else { return };
         let (_, mut entry) = self.detached.entries.swap_remove(index);
         self.detached.cancelling_count -= usize::from(entry.state.is_cancelling());
+        build_expiry_key(&entry).map(|key| self.detached.expiries.remove(&key));
         self.staged.remove(build_key(self.detached.entries.len()));
         self.write_detached(index);
         // The store no longer has the payment's number, so its key cannot stay used.
@@ -131,11 +149,22 @@ impl<S: Store> State<S> {
         }
     }
 
-    /// Takes the `key` of a detached payment. It expires only once it has returned to the queue.
+    /// Takes the `key` of a detached payment.
     pub(super) fn set_detached_lifetime(&mut self, key: &IdempotencyKey, lifetime: Lifetime) {
         let index = self.detached.indexes[key];
-        self.detached.entries[index].1.lifetime = lifetime;
+        let (_, entry) = &mut self.detached.entries[index];
+        build_expiry_key(entry).map(|key| self.detached.expiries.remove(&key));
+        entry.lifetime = lifetime;
+        self.detached.expiries.extend(build_expiry_key(entry));
         self.write_detached(index);
+    }
+
+    /// Returns the blocked payments that are due at `unix_time` to the queue, where they expire.
+    pub(super) fn unblock_due_payments(&mut self, unix_time: Duration) {
+        let due = self.detached.expiries.iter().take_while(|(time, _)| *time <= unix_time);
+        for key in Vec::from_iter(due.map(|(_, key)| key.clone())) {
+            self.advance_detached(&key, PaymentEvent::Unblock);
+        }
     }
 
     fn write_detached(&mut self, index: usize) {

@@ -54,6 +54,7 @@ impl<S: Store> State<S> {
 
     /// Requests the cancellation of the payments that are due at `unix_time`, and returns their keys.
     pub fn expire_payments(&mut self, unix_time: Duration) -> Vec<IdempotencyKey> {
+        self.unblock_due_payments(unix_time);
         let mut keys = Vec::new();
         let due_count = self.queue.count_due(unix_time);
         let is_due = |entry: &QueuedPayment| matches!(entry.lifetime, Lifetime::Until(time) if time <= unix_time);
