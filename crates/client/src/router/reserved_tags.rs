@@ -3,7 +3,7 @@
 //!
 //! | operation | tag |
 //! | --- | --- |
-//! | the retry of one that timed out as shed | the same |
+//! | the retry of a transfer, a preflight or a proposal that timed out as shed | the same |
 //! | the transfer after a delayed preflight, and an account's step after a delayed transfer | the next |
 
 use std::{
@@ -30,9 +30,15 @@ pub struct ReservedTags {
 }
 
 impl ReservedTags {
-    /// Reserves `tag` for the retry of `operation`.
+    /// Reserves `tag` for the retry of `operation`, if that is a step of a payment. Any other subject names only an
+    /// account, and a late reply without a proof, such as an acknowledgment, would answer another operation.
     pub fn reserve_retry(&mut self, now: Duration, operation: &Operation, tag: u64) {
-        self.insert_tag(now, hash_subject(operation), tag);
+        if matches!(
+            operation,
+            Operation::Submit { .. } | Operation::Preflight(_) | Operation::ProposeInBatch(_)
+        ) {
+            self.insert_tag(now, hash_subject(operation), tag);
+        }
     }
 
     /// Reserves a tag for what follows the result of the delayed `operation` with `tag`. An account makes one transfer
@@ -76,4 +82,22 @@ fn hash_subject(operation: &Operation) -> u64 {
 
 fn hash_slot(slot: Slot) -> u64 {
     FixedState::default().hash_one(slot)
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumpay_protocol::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn certificate_does_not_get_the_tag_of_another_of_its_sender() {
+        let (test, mut tags) = (TestNetwork::new(4, &[10]), ReservedTags::default());
+        let [first, second] = [0, 1].map(|sequence| {
+            let transfer = test.sign_transfer(0, sequence, &[(0, 1)]);
+            Operation::SubmitCertificate(test.certify_transfer(&transfer).into())
+        });
+        tags.reserve_retry(Duration::ZERO, &first, 7);
+        assert_eq!(tags.take_tag(Duration::ZERO, &second), None);
+    }
 }
