@@ -66,6 +66,21 @@ What is shed [remains evidence](bugs/shed-transfer-hides-a-conflict.md). Its ver
 | Slot queries with fingerprints, answered from memory | Not built. It needs a new message, for about 0.02 cores |
 | Sending proofs with the next query | Not built. They would arrive after the next relay's round, which then repeats the query |
 
+## Where the lost quarter goes
+
+An attempt to win it back began with profiles, and changed no code. Four validators, each beside 24 busy loops on one core, two gateways, a million accounts, 30,000 payments/s and 5,000 equivocations/s ran for 25 s,
+on 8 cores of a machine at a load of 100 to 175. Each figure is one run.
+
+| build | payments/s without the attack | with it | certified of 135,544 slots | a validator's µs per transfer |
+| --- | --: | --: | --: | --- |
+| 0.5.0 | 14,282 | 14,524 | 5,944 | 8.4 and 9.3 |
+| With the evidence, rounds and the new threads | 10,801 | 8,550 | 0 | 9.8 and 13.1 |
+
+- Storing and finding shed transfers took under 4% of a validator's samples, and the thread that reads them 9.3% against 8.5%. So a cheaper table could win about 2%, and was not built.
+- Half as many slots again were locked at a quorum, because a relay's query locks what was shed. That work is the evidence.
+- **Much of the gap needs no attack.** Beside busy loops a process gets a share for each runnable thread, so this throttle cannot compare builds whose threads differ. A CPU quota would.
+- With 9 busy loops and 60,000 payments/s, the newer build fell from 50,000 to under 20,000 payments/s in the last seconds of one run, and from 33,000 in another. The generator was then late by up to 0.4 s, so the cause is not known.
+
 ## Equivocations through a gateway
 
 7 validators on 8 cores, 500,000 accounts and 20,000 payments/s, one run each on a busy machine, before these changes: 500 equivocations/s raised the honest p50 from 5.6 to 6.5 ms, and 5,000 from 10 to 17 ms.

@@ -19,6 +19,11 @@ itself did not recur before or after. The test is `read_queue_holds_only_what_it
 Reads of restricted connections still wait in a queue of 16 MiB, which they share with those connections' payments. With 40, 70 or all 80 connections of that test
 restricted first, the peak was 593–723 MB in twelve runs, against 493–525 MB in four runs with none. That is within the cap, so the queue is unchanged.
 
+## The frames of one poll
+
+That test failed again at 810 MB, and six further runs had 661 to 792 MB. A build from before that day's changes to admission had 694 to 749 MB. A gateway's frame budget of 8 MiB admits 170,000 reads to one poll,
+and each is copied through several growing vectors until its refusal is encoded. With 2 MiB, five runs had 573 to 594 MB. We first blamed the spare capacity of the replies that wait for a worker; shrinking it changed nothing (682 to 805 MB).
+
 ## Elsewhere
 
 `Links` already bounded its events by bytes. An HTTP body stays charged until its handler returns. The certificate of a replay is no longer than its request,

@@ -19,6 +19,9 @@ Requiring every slot of a stalled run to be certified failed, because only 23 of
 beside 0, 3 and 7 busy loops, its slowest handshake took 0.7, 1.3 and 3.7 s. Beside 12, two of three runs failed, and each error was the handshake
 timeout of 5 s. A thread of its own for each client's handshake did not help: again two of three failed. The test is unchanged.
 
+It failed once more at a load of 60 to 100, with "every client connects". By the code, a validator accepts and performs handshakes on the main thread, which has a lower priority and also decrypts the flood,
+so each step waits for a round of all readable connections. A thread for handshakes alone, with its own I/O driver, would end that. It is not built.
+
 **Three workload tests.** A CI run at a lowered priority and a load average of 130 to 180 failed that test and three in `workloads.rs`. Every audit passed.
 In one, 75 of 1,856 payments became final after the drain of 5 s, with a maximum latency of 5.5 s. In one, no attacked slot's certificate had been pruned yet, which
 the test requires as coverage. In one, an attacked slot was certified once, which is safe; probably a relay had completed a transfer whose conflict was late. These tests are unchanged too.

@@ -61,6 +61,9 @@ const MAX_UNREAD_BYTES: usize = 512 << 10;
 const HANDSHAKE_THREAD_COUNT: usize = 2;
 /// A handshake thread gets a quarter of a core that it shares with a worker.
 const HANDSHAKE_NICENESS: i32 = 5;
+/// The clients' frames that await the engine: 50 ms of payments at its highest rate. A read that is shed takes dozens
+/// of times its length until its reply is encoded.
+const MAX_DECODED_FRAME_BYTES: usize = 2 << 20;
 
 /// On the workers, each vote would queue behind the handshakes of a burst (journal/reconnection-storms.md).
 static HANDSHAKE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -285,7 +288,7 @@ async fn accept_connections(
     draining: CancellationToken,
 ) {
     let (mut connections, budget, hasher) =
-        (JoinSet::new(), FrameBudget::default(), RandomState::new());
+        (JoinSet::new(), FrameBudget::new(MAX_DECODED_FRAME_BYTES), RandomState::new());
     let connection_count = metrics::gauge!("quorumpay_gateway_connections");
     loop {
         tokio::select! {

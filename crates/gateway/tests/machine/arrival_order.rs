@@ -130,14 +130,15 @@ fn slowest_wallet_waits_one_attempt_longer_than_in_the_order_of_arrival() {
     {
         let times = run_wallets(has_preflights, get_client, get_wallet_backoff_ms);
         let expected = compute_ordered_latencies(&times).into_iter().max().unwrap();
-        let actual =
-            times.iter().map(|(arrival_ms, final_ms)| final_ms - arrival_ms).max().unwrap();
-        println!("has_preflights {has_preflights}: {actual} ms, against {expected}");
         assert!(expected > 3000, "the backlog lasts only {expected} ms");
-        assert!(
-            actual <= expected + MAX_ATTEMPT_INTERVAL_MS + SECOND_PAYMENT_MS,
-            "has_preflights {has_preflights}: {actual} ms, against {expected}"
-        );
+        for (wallet, (arrival_ms, final_ms)) in times.into_iter().enumerate() {
+            let actual = final_ms - arrival_ms;
+            let second_payment_ms = if wallet % 100 == 99 { SECOND_PAYMENT_MS } else { 0 };
+            assert!(
+                actual <= expected + MAX_ATTEMPT_INTERVAL_MS + second_payment_ms,
+                "has_preflights {has_preflights}, wallet {wallet}: {actual} ms, against {expected}"
+            );
+        }
     }
 }
 

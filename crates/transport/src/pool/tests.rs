@@ -102,6 +102,21 @@ async fn flood_of_handshakes_does_not_replace_a_slow_one_of_another_source() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn handshake_is_replaced_only_after_it_has_waited_for_its_client() {
+    let pool = ConnectionPool::for_handshakes(1, LIMITS.min_idle_time);
+    let lease = pool.admit_connection([192, 0, 2, 1].into()).await.unwrap();
+    let meter = lease.get_meter().clone();
+    let handshake = meter.clone().run_handshake(std::future::pending::<()>());
+    tokio::spawn(lease.run_until_evicted(handshake));
+    tokio::time::sleep(LIMITS.min_idle_time - Duration::from_secs(1)).await;
+    for host in [1, 2] {
+        assert!(open_connection(&pool, host).await.is_none());
+    }
+    advance(Duration::from_secs(2)).await;
+    assert!(open_connection(&pool, 1).await.is_some() && meter.is_closed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn idle_time_of_a_handshake_is_the_sum_of_its_waits_for_the_client() {
     let pool = ConnectionPool::for_handshakes(1, LIMITS.min_idle_time);
     let lease = pool.admit_connection([192, 0, 2, 1].into()).await.unwrap();
