@@ -44,7 +44,7 @@ Other files could still take that room at once. The validator then lost nothing,
 The first version kept them until the disk was full. By reading, an archive on the same volume would then have stopped payments one checkpoint's size earlier. So they go as soon as the free space is below
 twice the sum of that size and `min_free_bytes`, and a snapshot follows once it is needed.
 
-`log_is_released_after_other_files_have_taken_all_free_space` replaces the expected failure. Unlike that, it runs the maintenance before the disk fills, and it leaves no free block instead of three.
-A disk that fills before the segments are prepared is the case of `snapshot_that_does_not_fit_is_repeated_only_with_more_space`.
+The test is `log_is_released_after_other_files_have_taken_all_free_space`. A disk that fills before the segments are prepared still needs more space:
+`known_issue_log_stays_while_its_snapshot_exceeds_the_free_space`.
 
 It costs up to 48 bytes of disk for each account, and nothing below 350,000 accounts.

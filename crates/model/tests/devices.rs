@@ -35,19 +35,15 @@ fn agreement_holds_with_f_liars_and_further_disk_losses() {
 
 #[test]
 fn each_rule_is_needed() {
-    for rule in [
-        Rule::RefuseLowerBallots,
-        Rule::AdoptHighestAccepted,
-        Rule::AwaitAcceptance,
-        Rule::RestoreProposals,
-        Rule::FenceAnswers,
+    for (rule, loss_count) in [
+        (Rule::RefuseLowerBallots, 0),
+        (Rule::AdoptHighestAccepted, 0),
+        (Rule::AwaitAcceptance, 0),
+        (Rule::RestoreProposals, 1),
+        (Rule::FenceAnswers, 1),
     ] {
-        let model = DeviceModel {
-            removed_rule: Some(rule),
-            loss_count: 1,
-            ballot_count: 2,
-            ..ONE_BYZANTINE
-        };
+        let model =
+            DeviceModel { removed_rule: Some(rule), loss_count, ballot_count: 2, ..ONE_BYZANTINE };
         assert!(check_model(model).counterexample.is_some(), "{rule:?}");
     }
 }

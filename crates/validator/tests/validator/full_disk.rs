@@ -130,6 +130,13 @@ fn log_is_released_after_other_files_have_taken_all_free_space() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a snapshot that does not fit releases no log")]
+fn known_issue_log_stays_while_its_snapshot_exceeds_the_free_space() {
+    let is_full = run_maintenance(&mut start_without_room_for_a_snapshot());
+    assert!(!is_full, "known issue: a snapshot that does not fit releases no log");
+}
+
+#[test]
 fn snapshot_that_does_not_fit_is_repeated_only_with_more_space() {
     let mut node = start_without_room_for_a_snapshot();
     assert!(run_maintenance(&mut node));
