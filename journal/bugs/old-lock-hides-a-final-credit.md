@@ -29,6 +29,10 @@ These were rejected on paper.
 **Tests.** `lock_counts_toward_a_max_balance_until_its_slot_is_applied`, `archived_lock_of_a_snapshot_counts_toward_a_max_balance`, `credit_that_stays_late_ends_its_payment_without_a_refusal` and
 `outage_does_not_use_up_the_wait_for_a_late_credit` failed without the fix. They replace tests that asserted the limit of 25 s. The ledger's `durability.rs` has three more, for inherited, unreadable and unlisted locks.
 
+**A bug in that fix.** A model that tested it queued 200 unfunded payments, largest first, at a payee with a stream of small credits. Each needed a proof of its own, and after 25 s the last 132 ended as `not_sent` without an attempt.
+A payment now ends that way only after the refusal of a bound that is at least its own. After the lowest bound, the wallet also tries half of the shortfall, which serves such a backlog at once:
+`payment_behind_a_late_credit_gets_its_own_proof` and `one_proof_refuses_a_descending_backlog_beside_a_small_late_credit`.
+
 **Cost.** A start reads up to 65,536 outputs. Each archived lock without a proof takes a map entry for as long as it is open. While one would fund a payment, that payment delays its queue by 25 s.
 
 **What remains.** The proof omits a payer that has equivocated, whose transfer [only its holder can apply](../../docs/guarantees.md#requirements-that-are-not-met).

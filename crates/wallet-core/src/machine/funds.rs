@@ -48,8 +48,10 @@ struct CreditWait {
     max_balance: Option<Amount>,
     /// The bound that the next preflight asks for.
     requested_bound: Option<Amount>,
-    /// Whether the last such preflight was refused.
-    has_late_credit: bool,
+    /// The bound of the last such preflight.
+    last_bound: Amount,
+    /// How many of those in a row were refused.
+    refusal_count: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -78,23 +80,25 @@ impl FundsCheck {
                 shortfall: None,
                 max_balance: None,
                 requested_bound: None,
-                has_late_credit: false,
+                last_bound: Amount::ZERO,
+                refusal_count: 0,
             });
         let elapsed = now.saturating_sub(wait.start_time);
         wait.counted_time += now.saturating_sub(wait.last_read_time).min(MAX_COUNTED_INTERVAL);
         wait.last_read_time = now;
         let is_proven =
             wait.max_balance.is_some_and(|bound| bound <= shortfall.max_unfunded_balance);
-        if is_proven || wait.counted_time >= LATE_CREDIT_TIMEOUT {
+        let is_refused =
+            wait.refusal_count > 0 && wait.last_bound >= shortfall.max_unfunded_balance;
+        if is_proven || (is_refused && wait.counted_time >= LATE_CREDIT_TIMEOUT) {
             return ControlFlow::Break(is_proven);
         }
-        // The lowest bound serves all payments. The highest also holds while small credits arrive.
-        let (bound, read_time) = match wait.has_late_credit {
-            true => (shortfall.max_unfunded_balance, now + LATE_READ_INTERVAL),
-            false => (
-                shortfall.balance,
-                wait.start_time + CREDIT_TIMEOUT.min(2 * elapsed + FIRST_READ_DELAY),
-            ),
+        // A lower bound serves more payments. A higher one also holds while small credits arrive.
+        let Shortfall { balance, max_unfunded_balance } = shortfall;
+        let (bound, read_time) = match wait.refusal_count {
+            0 => (balance, wait.start_time + CREDIT_TIMEOUT.min(2 * elapsed + FIRST_READ_DELAY)),
+            1 => (Amount(balance.0.midpoint(max_unfunded_balance.0)), now + LATE_READ_INTERVAL),
+            _ => (max_unfunded_balance, now + LATE_READ_INTERVAL),
         };
         (wait.shortfall, wait.requested_bound) = (Some(shortfall), Some(bound));
         self.wait = Some(wait);
@@ -103,7 +107,7 @@ impl FundsCheck {
 
     /// Returns whether a payment waits for a credit that validators have locked.
     pub fn is_awaiting_late_credit(&self) -> bool {
-        self.wait.is_some_and(|wait| wait.has_late_credit && wait.shortfall.is_some())
+        self.wait.is_some_and(|wait| wait.refusal_count > 0 && wait.shortfall.is_some())
     }
 }
 
@@ -151,7 +155,8 @@ impl<S: Store> WalletMachine<S> {
             && wait.shortfall.is_some()
             && self.state.get_open_transfer().is_none()
             && self.state.is_first_payment_before(wait.queue_ends);
-        let predicate = Predicate::MaxBalance(wait.requested_bound.take_if(|_| is_due)?);
+        wait.last_bound = wait.requested_bound.take_if(|_| is_due)?;
+        let predicate = Predicate::MaxBalance(wait.last_bound);
         let preflight =
             Preflight::for_account(self.nonce_generator.random(), self.get_address(), predicate);
         let queue_ends = self.state.get_queue_ends();
@@ -162,7 +167,7 @@ impl<S: Store> WalletMachine<S> {
     /// Takes the result of [`Self::start_credit_check`]. A proven bound replaces the last read of the wait.
     pub(super) fn handle_credit_check(&mut self, now: Duration, proven: Option<Predicate>) {
         let Some(wait) = &mut self.funds_check.wait else { return };
-        wait.has_late_credit = proven.is_none();
+        wait.refusal_count = proven.map_or(wait.refusal_count.saturating_add(1), |_| 0);
         let Some(Predicate::MaxBalance(bound)) = proven else { return };
         wait.max_balance = Some(bound);
         if let CreditWait { shortfall: Some(Shortfall { balance, .. }), queue_ends, .. } = *wait

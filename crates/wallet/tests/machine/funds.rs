@@ -177,6 +177,33 @@ fn credit_that_stays_late_ends_its_payment_without_a_refusal() {
 }
 
 #[test]
+fn payment_behind_a_late_credit_gets_its_own_proof() {
+    test_both_modes(|mut model, mut machine| {
+        certify_undelivered_credit(&mut model, 400);
+        machine.enqueue(&[build_payment("a", 500), build_payment("b", 501)]).unwrap();
+        let mut results = Vec::new();
+        while results.len() < 2 {
+            results.extend(run_with_clocks(&mut model, &mut machine, Duration::MAX));
+        }
+        assert!(matches!(results[1].1, Err(WalletError::InsufficientFunds { .. })), "{results:?}");
+    });
+}
+
+#[test]
+fn one_proof_refuses_a_descending_backlog_beside_a_small_late_credit() {
+    test_both_modes(|mut model, mut machine| {
+        certify_undelivered_credit(&mut model, 1);
+        let payments = (1000..1200).rev().map(|amount| build_payment(&amount.to_string(), amount));
+        machine.enqueue(&Vec::from_iter(payments)).unwrap();
+        let results = run_with_clocks(&mut model, &mut machine, 2 * CREDIT_TIMEOUT);
+        let refusals = results
+            .iter()
+            .filter(|(_, result)| matches!(result, Err(WalletError::InsufficientFunds { .. })));
+        assert_eq!(refusals.count(), 200);
+    });
+}
+
+#[test]
 fn outage_does_not_use_up_the_wait_for_a_late_credit() {
     test_both_modes(|mut model, mut machine| {
         certify_undelivered_credit(&mut model, 400);
