@@ -240,8 +240,15 @@ impl Proposal {
                 self.discard != Discard::All && !config.keeps_seizures_of(oldest_number);
             // Another configuration has discarded the seizures since the draft, so the owners may have paid, and the
             // history's bounds and ended seizures are outdated.
-            let has_outdated_history =
-                config.history.is_some() && oldest_number > config.number.saturating_sub(2);
+            // One with the number in force would look to a later draft like the configuration that it has replaced.
+            let has_outdated_history = config.history.as_ref().is_some_and(|history| {
+                oldest_number > config.number.saturating_sub(2)
+                    || config.number == old.number
+                    || history
+                        .bounds
+                        .iter()
+                        .any(|(address, _)| table.get_seizure_bound(address).is_none())
+            });
             if config.number < old.number || ends_seizures || has_outdated_history {
                 return Err(Error::OutdatedConfig);
             }
@@ -349,12 +356,13 @@ mod tests {
     }
 
     #[test]
-    fn draft_that_discards_all_is_outdated_only_by_another_such_configuration() {
+    fn draft_that_discards_all_is_outdated_by_another_such_configuration_or_an_equal_number() {
         let test = TestNetwork::new(4, &[1]);
         let seizure = TestNetwork::build_order_list(1, OrderState::Seized, [0]);
         for (other, is_outdated) in [
             (test.sign_keeping_config(2, Some(1), Vec::new()), false),
             (test.sign_issuer_config(3, Vec::new()), true),
+            (test.sign_keeping_config(3, Some(1), Vec::new()), true),
         ] {
             let mut table = NetworkEntryTable::default();
             table.adopt_entry(&test.network, &test.sign_issuer_config(1, Vec::new())).unwrap();
