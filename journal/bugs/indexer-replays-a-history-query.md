@@ -7,6 +7,8 @@ It was a known issue of release 0.5.0.
 **Cause.** The signed digest named no audience.
 
 **Fix.** Wallets, webhooks and the SDKs' readers sign the hash of the URL's origin. An indexer accepts its listening address and `urls`, which default to the `indexers` of its own network file.
+The first version read that file only at the start. A model that tested it followed the manual, which lists an indexer after its start, and every wallet got 401. So the indexer now follows the file
+(`query_for_a_url_that_is_listed_after_the_start_is_accepted`).
 
 | rejected | why |
 | --- | --- |

@@ -144,7 +144,10 @@ impl Indexer {
         let client_count = count_client_descriptors(open_file_limit.saturating_sub(own_count));
         listener.share_pool(config.http.create_pool(client_count));
         let _key_follower = KeyFollower::start_periodic(sources.network.clone());
-        let tasks = start_tasks(config, sources, validators)?;
+        let mut tasks = start_tasks(config, sources, validators)?;
+        if !config.public && config.urls.is_none() {
+            tasks.spawn(access.clone().follow_network_file(config.network.clone()));
+        }
         let address = listener.get_address();
         access.add_listening_address(address, config.http.tls.is_some());
         let http_task = AbortOnDropHandle::new(tokio::spawn(listener.run(draining.clone())));

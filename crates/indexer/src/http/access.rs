@@ -2,7 +2,8 @@
 
 use std::{
     net::SocketAddr,
-    sync::Once,
+    path::PathBuf,
+    sync::{Arc, Once},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -17,7 +18,9 @@ use quorumpay_protocol::{
 };
 use quorumpay_service::AccessToken;
 
-use crate::Config;
+use crate::{Config, store::StoreError};
+
+const NETWORK_FILE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What a request reads.
 #[derive(Clone, Copy)]
@@ -33,6 +36,8 @@ pub(crate) struct AccessPolicy {
     token: Option<AccessToken>,
     /// Those of this indexer's URLs. The `Host` header is no evidence, because a replayer sets it.
     audiences: RwLock<Vec<Audience>>,
+    /// Those of the network file's indexers, unless `urls` is set.
+    listed_audiences: RwLock<Vec<Audience>>,
 }
 
 impl AccessPolicy {
@@ -43,16 +48,37 @@ impl AccessPolicy {
         });
         let parse_url =
             |url: &String| ServerUrl::parse(url, true).map(|url| url.compute_audience());
-        let audiences: Vec<_> = match &config.urls {
-            Some(urls) => urls
-                .iter()
-                .map(parse_url)
-                .collect::<Result<_, _>>()
-                .context("configuration key `urls`")?,
-            None => network.get_file().indexers.iter().flat_map(parse_url).collect(),
-        };
-        let (network_id, audiences) = (*network.get_id(), audiences.into());
-        Ok(Self { network_id, is_public: config.public, token: token.transpose()?, audiences })
+        let audiences: Result<Vec<_>, _> = config.urls.iter().flatten().map(parse_url).collect();
+        let listed = if config.urls.is_none() { list_audiences(network) } else { Vec::new() };
+        Ok(Self {
+            network_id: *network.get_id(),
+            is_public: config.public,
+            token: token.transpose()?,
+            audiences: audiences.context("configuration key `urls`")?.into(),
+            listed_audiences: listed.into(),
+        })
+    }
+
+    /// Adopts the `indexers` of each version of the network file, because an indexer is listed after its start.
+    /// It never returns.
+    pub async fn follow_network_file(self: Arc<Self>, path: PathBuf) -> StoreError {
+        let mut loaded_time = None;
+        loop {
+            tokio::time::sleep(NETWORK_FILE_INTERVAL).await;
+            let path = path.clone();
+            let load_changed = move || {
+                let time = path
+                    .metadata()
+                    .ok()?
+                    .modified()
+                    .ok()
+                    .filter(|time| Some(*time) != loaded_time)?;
+                Some((time, list_audiences(&Network::load(&path).ok()?)))
+            };
+            if let Ok(Some((time, audiences))) = tokio::task::spawn_blocking(load_changed).await {
+                (loaded_time, *self.listed_audiences.write()) = (Some(time), audiences);
+            }
+        }
     }
 
     /// Accepts the queries for `address`, and for the names of loopback if that reaches it.
@@ -113,7 +139,10 @@ impl AccessPolicy {
 
     /// Returns the scope of a query for `audience`, if that is this indexer.
     fn check_audience(&self, audience: Audience) -> anyhow::Result<QueryScope> {
-        if self.audiences.read().contains(&audience) {
+        if [&self.audiences, &self.listed_audiences]
+            .iter()
+            .any(|list| list.read().contains(&audience))
+        {
             return Ok(QueryScope::HistoryAt(audience));
         }
         let message = "the query is signed for another URL; the indexer's configuration must have \
@@ -156,4 +185,9 @@ impl AccessPolicy {
         }
         Ok(())
     }
+}
+
+fn list_audiences(network: &Network) -> Vec<Audience> {
+    let urls = network.get_file().indexers.iter().flat_map(|url| ServerUrl::parse(url, true));
+    urls.map(|url| url.compute_audience()).collect()
 }

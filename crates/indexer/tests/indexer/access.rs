@@ -14,7 +14,7 @@ use quorumpay_protocol::{
 };
 use serde_json::{Value, json};
 
-use crate::support::{Fixture, MERCHANT};
+use crate::support::{Fixture, MERCHANT, wait_for_value};
 
 const EMPLOYER: usize = 1;
 const COLLEAGUE: usize = 2;
@@ -252,4 +252,21 @@ async fn known_issue_query_without_an_audience_opens_a_second_indexer() {
     assert_eq!(payrolls[0].fetch_body(&path, &query).await.0, 200);
     let status = payrolls[1].fetch_body(&path, &query).await.0;
     assert_eq!(status, 401, "known issue: an unbound query opens every indexer");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_for_a_url_that_is_listed_after_the_start_is_accepted() {
+    let mut payroll = Payroll::start().await;
+    payroll.fixture.stop_indexer().await;
+    payroll.fixture.config.network = payroll.fixture.get_path("network.toml");
+    payroll.fixture.restart_indexer();
+    let path = format!("/v1/accounts/{}/counts", payroll.fixture.format_address(EMPLOYER));
+    let scope = QueryScope::HistoryAt(Audience::from_origin("https://own.example"));
+    let query = payroll.sign_query(EMPLOYER, scope);
+    let mut file = payroll.fixture.keys.network.get_file().clone();
+    for (url, expected) in [("https://own.example", 200), ("https://other.example", 401)] {
+        file.indexers = vec![url.into()];
+        fs::write(&payroll.fixture.config.network, file.to_toml()).unwrap();
+        wait_for_value(expected, async || payroll.fetch_body(&path, &query).await.0).await;
+    }
 }
