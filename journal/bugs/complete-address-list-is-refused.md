@@ -9,6 +9,7 @@ Quoted cells, tabs, and the headers `account name` and `wallet type` give the sa
 
 **Fix.** The row has the shape of `Smith,Jo,VICTIM,ADDRESS` without its last cell, which must be refused. So the check now asks whether two earlier cells can be one value. They cannot if either is quoted, the delimiter is a tab,
 or a word follows an id such as `17`. A header with `name` or `type` names no column of addresses. For `Lima,John Smith,ADDRESS,ADDRESS` both readings remain, and the error advises quoting.
+A model that tested the first version listed the victim for `K-17,K-18` and `3M,Inc`, and for an omitted cell under `victim name`. So an id must end with a digit, the word must have none, and the rule on headers covers only earlier columns.
 
 **Rejected.** Accepting the row if no row has an address in that column: a generator that writes every name as `Last,First` gives such a file.
 

@@ -38,7 +38,8 @@ Each direction has an expected failure.
 ## A name in a column of numbers
 
 `Smith,John,5000.00,4200.50` pays a wrong amount only if a column of numbers precedes the amount: otherwise `John` is the amount, which is an error. So `John` is in that column, and the other rows or the header can show it.
-Such a row is now ambiguous if the column has a number in at least half of its cells, or a header such as `gross`. Both cells must be unquoted and consist of letters, and numbers must follow up to the column after the amount.
+Such a row is now ambiguous if the column has a number in at least half of its cells, or a header such as `gross`. Both cells must be unquoted and have letters and no digit, and numbers must follow up to the column after the amount.
 
 The test is `text_in_a_numeric_column_before_the_amount_may_be_split`. The cost is that `Smith,unknown,5000.00,1047` under `name,gross,amount,memo` needs a control total.
 A file in which most rows are split, under a header in another language, is still paid. So is `4,200.50` under `amount,tax`, which has the bytes of a correct row.
+A model that tested the first version had `tax country` and `Net 30` count as numbers, and names with `&` or a combining mark pass. Only a header's last word counts now, and no cell with a letter.

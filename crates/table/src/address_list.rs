@@ -162,11 +162,14 @@ impl Column {
         let Some(count @ 3..) = self.cell_count else { return Ok(Vec::new()) };
         let (mut rows, mut columns) = (RowReader::new(text, self.delimiter), vec![false; count]);
         while let Some(row) = rows.read_row()? {
-            for (cell, has_addresses) in row.cells.iter().zip(&mut columns) {
+            for (index, (cell, has_addresses)) in row.cells.iter().zip(&mut columns).enumerate() {
                 *has_addresses = *has_addresses
                     || match row.number.cmp(&self.header_row_number) {
                         Ordering::Less => false,
-                        Ordering::Equal => names_party(&quote_cell(cell)),
+                        Ordering::Equal => {
+                            let header = quote_cell(cell);
+                            names_party(&header) && (index > self.index || !names_text(&header))
+                        }
                         Ordering::Greater => resembles_address(cell, prefix),
                     };
             }
@@ -207,14 +210,16 @@ impl Column {
     }
 
     /// Returns whether two cells before the address may be one value with an unquoted delimiter. No value has
-    /// a tab, and an id such as `17` or `K-17` does not continue with a word.
+    /// a tab, and an id such as `17` or `K-17` does not continue with a word that lacks a digit and a leading space.
     fn may_have_split_cell(&self, row: &Row) -> bool {
         let quoted_cells = row.list_quoted_cells();
         let is_split = |index: usize| {
             let [first, second] = [index - 1, index].map(|index| quote_cell(&row.cells[index]));
-            let is_id = first.contains(char::is_numeric) && !first.contains(' ');
-            quoted_cells[index - 1..=index] == [false; 2]
-                && !(is_id && second.starts_with(char::is_alphabetic))
+            let is_id = first.ends_with(char::is_numeric) && !first.contains(' ');
+            let is_word = second.starts_with(char::is_alphabetic)
+                && !second.contains(char::is_numeric)
+                && !row.cells[index].starts_with(b" ");
+            quoted_cells[index - 1..=index] == [false; 2] && !(is_id && is_word)
         };
         self.delimiter != b'\t' && (1..self.index).any(is_split)
     }
@@ -325,7 +330,7 @@ fn has_header_word(text: &str) -> bool {
 }
 
 fn names_party(header: &str) -> bool {
-    (has_header_word(header) || has_any_word(header, &PARTY_WORDS)) && !names_text(header)
+    has_header_word(header) || has_any_word(header, &PARTY_WORDS)
 }
 
 /// Returns whether `text` can be a header, unlike a spreadsheet error, a key or a part of an address.

@@ -13,10 +13,21 @@ use crate::{
 
 /// More than a payroll system's export has. It bounds the summary.
 const MAX_LISTED_COLUMNS: usize = 256;
-/// A column whose header has one of these words has numbers, unless it also has one of [`TEXT_WORDS`].
-const MONEY_WORDS: [&str; 9] =
-    ["bonus", "deductions", "fee", "gross", "hours", "net", "salary", "tax", "wage"];
-/// A column whose header has one of these words has text, as `account name` and `tax class` do.
+/// A column whose header ends with one of these words has numbers.
+const MONEY_WORDS: [&str; 11] = [
+    "amount",
+    "bonus",
+    "deductions",
+    "fee",
+    "gross",
+    "hours",
+    "net",
+    "pay",
+    "salary",
+    "tax",
+    "wage",
+];
+/// A column whose header has one of these words has text, as `account name` does.
 const TEXT_WORDS: [&str; 8] =
     ["category", "class", "code", "group", "name", "region", "status", "type"];
 
@@ -110,7 +121,11 @@ impl Header {
         let other_names = others.iter().map(|(_, name)| name).filter(|name| !name.is_empty());
         let ignored_columns = Vec::from_iter(other_names.take(MAX_LISTED_COLUMNS).cloned());
         let money_columns = (others.iter().take(MAX_LISTED_COLUMNS))
-            .filter(|(_, name)| has_any_word(name, &MONEY_WORDS) && !names_text(name))
+            .filter(|(_, name)| {
+                let last_word =
+                    name.rsplit(|c: char| !c.is_alphabetic()).find(|word| !word.is_empty());
+                last_word.is_some_and(|word| has_any_word(word, &MONEY_WORDS))
+            })
             .map(|(index, _)| *index)
             .collect();
         let mut candidate_currencies = others;

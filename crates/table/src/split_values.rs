@@ -51,7 +51,7 @@ impl SplitValues {
         for (index, column) in (0..header.amount).rev().zip(&mut self.columns) {
             column.number_surplus += match get_text(row, index) {
                 "" => 0,
-                text if is_number(split_affixes(text).1, None) => 1,
+                text if is_amount(text) => 1,
                 _ => -1,
             };
             if name_index == Some(index) {
@@ -103,6 +103,11 @@ pub fn find_split_value(
     Some(join_cells(row, index))
 }
 
+/// Returns whether `text` is a number with at most a currency sign, unlike `Net 30` or `Floor 2`.
+fn is_amount(text: &str) -> bool {
+    is_number(split_affixes(text).1, None) && !text.contains(char::is_alphabetic)
+}
+
 fn join_cells(row: &Row, index: usize) -> String {
     let [first, second] =
         [index, index + 1].map(|index| String::from_utf8_lossy(&row.cells[index]));
@@ -115,8 +120,7 @@ fn find_split_name(header: &Header, row: &Row) -> Option<usize> {
     let has_number = |index| is_number(split_affixes(get_text(row, index)).1, None);
     let is_name = |index| {
         let text = get_text(row, index);
-        text.contains(char::is_alphabetic)
-            && text.chars().all(|c| c.is_alphabetic() || " .-'’".contains(c))
+        text.contains(char::is_alphabetic) && !text.contains(|c: char| c.is_numeric() || c == '/')
     };
     (row.delimiter == Some(b',') && has_number(header.amount + 1)).then_some(())?;
     let index = (1..header.amount).rev().find(|index| !has_number(*index))?;

@@ -163,6 +163,8 @@ fn text_in_a_numeric_column_before_the_amount_may_be_split() {
         assert!(message.contains("\"Smith,John\" can be one value"), "{message}");
     }
     for template in [
+        "address,name,tax country,amount,memo\n$A,Ana Smith,Spain,4200,1047",
+        "address,vendor,terms,amount,memo\n$A,Acme,COD,4200,1047\n$B,Beta,Net 30,3900,1048\n$A,Gamma,Net 60,3900,1049",
         "address,last,first,amount,memo\n$A,Smith,John,5000.00,1047",
         "address,name,gross,amount,memo\n$A,Smith,\"unknown\",5000.00,1047",
         "address,name,gross,amount,memo\n$A,Smith,n/a,5000.00,1047\n$B,Ana,10.00,9.00,1048",
@@ -170,6 +172,12 @@ fn text_in_a_numeric_column_before_the_amount_may_be_split() {
         "address,name,gross,amount,memo\n$A,Smith,unknown,5000.00,May",
     ] {
         parse_template(template).expect(template);
+    }
+    for name in
+        ["Smith,John (HR)", "Johnson & Johnson,Inc", "शर्मा,कृष्ण", "Garci\u{301}a,Jose\u{301}"]
+    {
+        let template = format!("address,name,gross,amount,memo\n$A,{name},5000.00,4200.50");
+        assert!(parse_template(&template).expect_err(name).contains("can be one value"), "{name}");
     }
     let template = "address,name,gross,amount,memo\n$A,Smith,unknown,5000.00,1047";
     parse_with_total(template, "5000").unwrap();
