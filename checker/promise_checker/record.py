@@ -302,8 +302,8 @@ class Record:
     feed_pages: list[FeedPage] = field(default_factory=list)
     service_replies: list[ServiceReply] = field(default_factory=list)
     service_balances: list[ServiceBalance] = field(default_factory=list)
-    upgraded_senders: frozenset[bytes] = frozenset()
-    """The SDK wallets with a store of release 0.5.0, each of which closes one slot as a fence."""
+    upgrade_sequences: dict[bytes, int] = field(default_factory=dict)
+    """By SDK wallet with a store of release 0.5.0, the sequence from which it may fence once."""
     cancelling_senders: frozenset[bytes] = frozenset()
     """The service's accounts that cancel payments, and so may close any of their slots."""
     stream_addresses: dict[str, frozenset[bytes]] = field(default_factory=dict)

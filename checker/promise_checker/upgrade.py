@@ -149,7 +149,9 @@ class UpgradeScenario(Scenario):
         for wallet in self.wallets:
             if isinstance(wallet, SdkWallet):
                 wallet.command = SDK_COMMANDS[wallet.name]
-                self.record.upgraded_senders |= {wallet.address}
+                calls = (call for call in self.record.wallet_calls if call.wallet == wallet.name)
+                sequence = max(receipt.slot.sequence for call in calls for receipt in call.receipts)
+                self.record.upgrade_sequences[wallet.address] = sequence + 1
         self.old_calls = list(self.record.wallet_calls)
         await self.wait_for_wallets("new wallets, new servers")
 

@@ -119,13 +119,13 @@ def check_expiries_end_as_decided(evidence: Evidence) -> Iterator[str]:
         expected = Transfer(transfer.slot, ()) if is_cancelled else transfer
         if certificate is None or certificate.transfer != expected:
             yield f"{transfer.slot} has {certificate and certificate.transfer}, expected {expected}"
-    unfenced_senders = set(evidence.record.upgraded_senders)
+    fence_sequences = dict(evidence.record.upgrade_sequences)
     for slot, transfer in evidence.final_transfers.items():
         is_requested = slot in cancelled or slot.sender in evidence.record.cancelling_senders
-        if not transfer.outputs and not is_requested:
-            if slot.sender not in unfenced_senders:
-                yield f"{slot} is cancelled without its owner"
-            unfenced_senders.discard(slot.sender)
+        if transfer.outputs or is_requested:
+            continue
+        if slot.sequence < fence_sequences.pop(slot.sender, slot.sequence + 1):
+            yield f"{slot} is cancelled without its owner"
 
 
 def check_freezes_hold(evidence: Evidence) -> Iterator[str]:

@@ -32,7 +32,7 @@ impl Checker {
     ) -> bool {
         let (sent, quorum) = (&state.expiries, self.network.get_committee().get_quorum());
         let stored = ledger.get_locks().get_expiry(slot).unwrap_or_default();
-        if Some(slot.sender) == self.seized_address
+        if Some(slot.sender) == self.seized_address && state.record.is_none()
             || sent.has_cancellation && sent.has_confirmation
         {
             return false;

@@ -10,7 +10,7 @@ use quorumpay_protocol::{
     message::{
         ApplyResult, RefusalReason, Rejection, Request, Response, SlotState, SlotStatus, VoteReply,
     },
-    recovery::{Phase, RecoveryInput, ReportEntry, ReportStep},
+    recovery::{EntryQuery, Phase, RecoveryInput, ReportEntry, ReportPage, ReportStep},
     testing::TestNetwork,
     verify_votes,
 };
@@ -355,6 +355,19 @@ fn account_with_an_inherited_cancellation_is_withheld_until_that_is_applied() {
     assert_eq!(cluster.send_request(0, read), Response::Accounts(vec![withheld]));
     cluster.apply_record(0, &record);
     assert_eq!(cluster.read_account(0, 0).next_sequence, Sequence(1));
+}
+
+#[test]
+fn marker_of_a_reporter_of_release_0_5_leads_to_its_entry_pages() {
+    let (mut cluster, requests) = start_cluster();
+    cluster.store_request(&[1], &requests.revocation);
+    cluster.wipe_and_start_second_round(0, &[1]);
+    let next = Some(ReportPage::REQUIRED_ENTRIES_START);
+    let page = ReportPage { next, ..cluster.fetch_page(0, 1, 0).body };
+    let (challenge, _) = cluster.get_challenge(0);
+    let page = cluster.forge_statement(1, &challenge, page);
+    cluster.submit_input(0, RecoveryInput::Page(page.into()));
+    assert_eq!(cluster.find_step(0, 1), Some(ReportStep::Entries(EntryQuery::FIRST)));
 }
 
 #[test]

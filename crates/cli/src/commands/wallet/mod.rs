@@ -29,7 +29,7 @@ pub enum Arguments {
     New(keys::NewArguments),
     /// Print the wallet's address.
     Address(keys::AddressArguments),
-    /// Print the balance, as the median of a quorum of validators.
+    /// Print the balance that f + 1 validators have signed, or else the median of a quorum.
     Balance(session::SessionArguments),
     /// List the payments that the wallet made and received, newest first, from an indexer.
     History(history::Arguments),

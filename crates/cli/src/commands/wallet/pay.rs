@@ -35,7 +35,7 @@ const RESUME_ADVICE: &str = "`quorumpay wallet resume` makes each unfinished pay
 pub struct Arguments {
     #[command(flatten)]
     session: SessionArguments,
-    /// A payment request, in place of --to, --amount and --memo. The wallet pays it once, and not after its deadline.
+    /// A payment request, in place of --to, --amount and --memo. The wallet pays it once, and sends nothing after its deadline.
     #[arg(value_name = "URI", conflicts_with_all = ["to", "amount", "memo", "idempotency_key"])]
     request: Option<String>,
     /// The recipient's address.
