@@ -199,14 +199,15 @@ fn reads_of_a_restricted_client_have_a_window() {
     forged.signature[0] ^= 1;
     simulation.submit_operation(HONEST_CLIENT, build_submission(forged));
     simulation.run_for(1000);
-    // Each validator serves 3,000 reads per second.
-    simulation.service_time_per_byte = Duration::from_micros(6);
-    for _ in 0..6000 {
+    simulation.queueing_delays_ms = [5000; 4];
+    for _ in 0..700 {
         (0..20).for_each(|_| _ = simulation.submit_operation(HONEST_CLIENT, build_read(0, 0)));
         simulation.run_for(1);
     }
     simulation.run_until_idle();
-    let replies = simulation.replies.range(80_000..).map(|(_, (_, reply))| reply);
-    let timeout_count = replies.filter(|reply| **reply == Reply::Failed(Failure::NoQuorum)).count();
-    assert_eq!(timeout_count, 0);
+    let replies = simulation.replies.values().map(|(_, reply)| reply);
+    let admitted_count =
+        replies.filter(|reply| **reply == Reply::Failed(Failure::NoQuorum)).count();
+    // One burst, of 14,000 reads.
+    assert!((6000..=6500).contains(&admitted_count), "{admitted_count} reads were admitted");
 }
