@@ -155,3 +155,15 @@ fn faster_resends_gain_at_most_the_backoff_of_the_others() {
     let gain = gains.max().unwrap();
     assert!(gain <= MAX_ATTEMPT_INTERVAL_MS, "a wallet without a backoff gains {gain} ms");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the slowest wallet")]
+fn known_issue_backoff_of_wallets_exceeds_the_order_ratio() {
+    let times = run_wallets(true, |wallet| ClientId::new(1 + wallet, 1), get_wallet_backoff_ms);
+    let expected = compute_ordered_latencies(&times).into_iter().max().unwrap();
+    let actual = times.iter().map(|(arrival_ms, final_ms)| final_ms - arrival_ms).max().unwrap();
+    assert!(
+        10 * actual <= 13 * expected,
+        "known issue: the slowest wallet takes {actual} ms, against {expected}"
+    );
+}
