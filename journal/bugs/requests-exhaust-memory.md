@@ -21,7 +21,7 @@ restricted first, the peak was 593–723 MB in twelve runs, against 493–525 MB
 
 ## The frames of one poll
 
-That test failed again at 810 MB, and six further runs had 661 to 792 MB. A build from before that day's changes to admission had 694 to 749 MB. A gateway's frame budget of 8 MiB admits 170,000 reads to one poll,
+That test failed again at 810 MB, and six further runs had 661 to 792 MB. A build from before the latest changes to admission had 694 to 749 MB. A gateway's frame budget of 8 MiB admits 170,000 reads to one poll,
 and each is copied through several growing vectors until its refusal is encoded. With 2 MiB, five runs had 573 to 594 MB. We first blamed the spare capacity of the replies that wait for a worker; shrinking it changed nothing (682 to 805 MB).
 
 ## Elsewhere

@@ -9,6 +9,7 @@ use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 use futures::FutureExt;
 use parking_lot::RwLock;
 use quorumpay_crypto::SigningKey;
+use rustls::ServerConfig;
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
@@ -20,7 +21,7 @@ use tokio::{
     },
     time::{Instant, timeout},
 };
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -31,6 +32,7 @@ use crate::{
 };
 
 /// A handshake is stalled once it has waited this long for its client: one intercontinental round trip, with headroom.
+/// On a port without listed keys, it can stall only before its ClientHello is complete.
 const STALL_DURATION: Duration = Duration::from_millis(500);
 /// A burst waits in the kernel's backlog for at most this long. Then its excess is refused, so that a
 /// client behind it still has more than half of its `handshake_timeout`.
@@ -79,7 +81,7 @@ impl Listener {
             min_idle_time: options.connection.keepalive_interval,
         });
         let acceptor = Arc::new(Acceptor {
-            tls: tls::build_server_config(identity, options.connection.protocol).into(),
+            tls: tls::build_server_config(identity, options.connection.protocol),
             options: options.connection,
             pool: pool.clone(),
             reservations: reservations.clone(),
@@ -148,7 +150,7 @@ impl Reservations {
 }
 
 struct Acceptor {
-    tls: TlsAcceptor,
+    tls: Arc<ServerConfig>,
     options: ConnectionOptions,
     pool: Arc<ConnectionPool>,
     pool_selector: Option<Arc<dyn PoolSelector>>,
@@ -222,9 +224,13 @@ impl Acceptor {
         }
         // The TLS state takes kilobytes, which a silent client does not get.
         socket.peek(&mut [0]).await?;
-        let handshake = self.tls.accept(socket).await;
-        let mut stream =
-            handshake.map_err(|error| tls::classify_handshake_error(error, protocol))?;
+        let classify_error = |error| tls::classify_handshake_error(error, protocol);
+        let hello = LazyConfigAcceptor::new(Default::default(), socket).await;
+        let hello = hello.map_err(classify_error)?;
+        // In a burst the clients are slow too, and evicting what both sides have paid for would let none finish. A port
+        // with listed keys has no such bursts, and must not let a flood hold its handshakes for longer.
+        let _request = (!self.has_keyed_clients).then(|| meter.start_request());
+        let mut stream = hello.into_stream(self.tls.clone()).await.map_err(classify_error)?;
         tls::check_protocol(stream.get_ref().1, protocol)?;
         let peer_key = tls::get_peer_key(stream.get_ref().1);
         let Some(admission) = self.acquire_admission(peer_key, peer_address).await else {

@@ -1,4 +1,4 @@
-//! Clients behind a proxy that sends the PROXY protocol.
+//! Clients behind a proxy that sends the PROXY protocol, and slow handshakes.
 
 use std::net::SocketAddr;
 
@@ -82,6 +82,36 @@ async fn connection_limit_is_shared_by_the_named_clients() {
         let mut accepted = listener.accept().await;
         tokio::spawn(async move { (accepted.receiver.receive().await, accepted.sender).0 });
     }
+}
+
+/// Returns a listener with room for one handshake, and a client as from [`start_client`] whose ClientHello it has answered.
+async fn fill_handshakes() -> (Listener, JoinHandle<Connection>, TcpStream, TcpStream) {
+    let options = ListenerOptions { max_pending_handshakes: 1, ..ListenerOptions::new(OPTIONS) };
+    let listener = bind_listener(options);
+    let (client, mut socket, mut upstream) = start_client(&listener).await;
+    let ((mut replies, mut server), mut first_byte) = (upstream.split(), [0]);
+    tokio::select! {
+        _ = tokio::io::copy(&mut socket, &mut server) => panic!("the client has closed"),
+        result = replies.peek(&mut first_byte) => result.unwrap(),
+    };
+    (listener, client, socket, upstream)
+}
+
+#[tokio::test]
+async fn answered_handshake_outlasts_the_new_connections_of_a_full_port() {
+    let (listener, client, mut socket, mut upstream) = fill_handshakes().await;
+    assert!(connect_client(&listener, None, OPTIONS).await.is_err());
+    tokio::spawn(async move { copy_bidirectional(&mut socket, &mut upstream).await });
+    expect_completion(client).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the port")]
+async fn known_issue_abandoned_client_hello_excludes_another_client_of_its_address() {
+    let (listener, client, _socket, _upstream) = fill_handshakes().await;
+    client.abort();
+    let result = connect_client(&listener, None, OPTIONS).await;
+    assert!(result.is_ok(), "known issue: the port admits nobody");
 }
 
 #[test]
