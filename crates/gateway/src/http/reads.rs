@@ -80,7 +80,7 @@ fn deserialize_nonce<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 
 
 /// Read an account
 ///
-/// Returns the median of each field over a quorum of validators. It is unsigned, so it is only as
+/// Returns the median of each field over a quorum, or over fewer if f + 1 replies bound it on each side. It is unsigned, so it is only as
 /// trustworthy as the gateway.
 #[utoipa::path(
     get,
