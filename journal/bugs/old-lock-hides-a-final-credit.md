@@ -33,6 +33,9 @@ These were rejected on paper.
 A payment now ends that way only after the refusal of a bound that is at least its own. After the lowest bound, the wallet also tries half of the shortfall, which serves such a backlog at once:
 `payment_behind_a_late_credit_gets_its_own_proof` and `one_proof_refuses_a_descending_backlog_beside_a_small_late_credit`.
 
+**A proof that never came.** That model also let one of four validators lag, and delayed another by 100 ms. Every unfunded payment then ended as `not_sent` after 25 s. The driver waited only for the hedge delay, as for a
+predicate that it can correct. It now gives the others 500 ms while at most f refuse `MaxBalance`: `max_balance_awaits_a_distant_validator_while_at_most_f_refuse`. A needed validator that is slower still prevents the proof.
+
 **Cost.** A start reads up to 65,536 outputs. Each archived lock without a proof takes a map entry for as long as it is open. While one would fund a payment, that payment delays its queue by 25 s.
 
 **What remains.** The proof omits a payer that has equivocated, whose transfer [only its holder can apply](../../docs/guarantees.md#requirements-that-are-not-met).

@@ -302,7 +302,9 @@ impl<T: Clone> OpenBatch<T> {
                 && let Some((_, predicate)) = &mut preflight.account
                 && acceptors.len() < predicate.get_threshold(committee)
             {
+                // A repeat of a refused bound would miss the same slow validator.
                 let may_correct = *correction_count < MAX_CORRECTIONS
+                    && !matches!(predicate, Predicate::MaxBalance(_))
                     && context.get_time() < *correction_deadline;
                 let last_waiting_stage =
                     if may_correct { Stage::Collecting } else { Stage::Overdue };

@@ -96,6 +96,17 @@ fn unresolved_prefix_costs_one_round_trip_and_repeated_misses_end_the_truncation
 }
 
 #[test]
+fn max_balance_awaits_a_distant_validator_while_at_most_f_refuse() {
+    let mut simulation = Simulation::new(4);
+    simulation.apply_transfer(1..4, &simulation.sign_transfer(0, 0, &[(1, 1)]));
+    simulation.set_round_trip(3..4, 300);
+    let bound = Predicate::MaxBalance(Amount(INITIAL_BALANCE - 1));
+    for _ in 0..5 {
+        assert_eq!(simulation.prove_predicate(bound).0, Some(bound));
+    }
+}
+
+#[test]
 fn wrong_balance_is_corrected_in_the_next_batch() {
     let mut simulation = Simulation::new(7);
     let exact = build_unlocked(0, INITIAL_BALANCE, true);
