@@ -10,9 +10,10 @@ Quoted cells, tabs, and the headers `account name` and `wallet type` give the sa
 **Fix.** The row has the shape of `Smith,Jo,VICTIM,ADDRESS` without its last cell, which must be refused. So the check now asks whether two earlier cells can be one value. They cannot if either is quoted, the delimiter is a tab,
 or a word follows an id such as `17`. A header with `name` or `type` names no column of addresses. For `Lima,John Smith,ADDRESS,ADDRESS` both readings remain, and the error advises quoting.
 A model that tested the first version listed the victim for `K-17,K-18` and `3M,Inc`, and for an omitted cell under `victim name`. So an id must end with a digit, the word must have none, and the rule on headers covers only earlier columns.
+Both rules also need the other address to be under a party's header, unlike `note`, and the doubtful column to have no address in any row.
 
 **Rejected.** Accepting the row if no row has an address in that column: a generator that writes every name as `Last,First` gives such a file.
 
 **Tests.** New cases of `mentioned_address_is_not_listed` and `row_without_its_own_address_is_named`.
 
-**Cost.** `12,Main Street` counts as two cells. If that row also omits its last cell and has another address before its own, the wrong one is listed.
+**Cost.** `12,Main Street` counts as two cells. If that row also omits its last cell and has another address before its own, and both rules' conditions hold, the wrong one is listed.

@@ -94,6 +94,14 @@ pub(crate) fn parse_address_list(
     }
 }
 
+/// What the header and the cells show about any column.
+#[derive(Clone, Copy, Default)]
+struct ColumnEvidence {
+    names_party: bool,
+    names_text: bool,
+    has_address: bool,
+}
+
 struct Column {
     delimiter: u8,
     index: usize,
@@ -152,26 +160,25 @@ impl Column {
         mismatch.map_or(Ok(column), Err)
     }
 
-    /// Returns whether each column of the header has addresses, by its name or by any of its cells.
+    /// Returns what shows that each column of the header has addresses: its name, or any of its cells.
     fn find_address_columns(
         &self,
         text: &[u8],
         prefix: AddressPrefix,
-    ) -> Result<Vec<bool>, TableError> {
+    ) -> Result<Vec<ColumnEvidence>, TableError> {
         // With fewer columns, no shift moves two addresses.
         let Some(count @ 3..) = self.cell_count else { return Ok(Vec::new()) };
-        let (mut rows, mut columns) = (RowReader::new(text, self.delimiter), vec![false; count]);
+        let (mut rows, mut columns) =
+            (RowReader::new(text, self.delimiter), vec![ColumnEvidence::default(); count]);
         while let Some(row) = rows.read_row()? {
-            for (index, (cell, has_addresses)) in row.cells.iter().zip(&mut columns).enumerate() {
-                *has_addresses = *has_addresses
-                    || match row.number.cmp(&self.header_row_number) {
-                        Ordering::Less => false,
-                        Ordering::Equal => {
-                            let header = quote_cell(cell);
-                            names_party(&header) && (index > self.index || !names_text(&header))
-                        }
-                        Ordering::Greater => resembles_address(cell, prefix),
-                    };
+            for (cell, column) in row.cells.iter().zip(&mut columns) {
+                if row.number == self.header_row_number {
+                    let header = quote_cell(cell);
+                    (column.names_party, column.names_text) =
+                        (names_party(&header), names_text(&header));
+                } else if row.number > self.header_row_number && !column.has_address {
+                    column.has_address = resembles_address(cell, prefix);
+                }
             }
         }
         Ok(columns)
@@ -182,26 +189,38 @@ impl Column {
     fn check_other_addresses(
         &self,
         row: &Row,
-        address_columns: &[bool],
+        address_columns: &[ColumnEvidence],
         prefix: AddressPrefix,
     ) -> Result<(), RowError> {
         let has_address =
             |index| row.cells.get(index).is_some_and(|cell| resembles_address(cell, prefix));
-        let may_be_split = LazyCell::new(|| self.may_have_split_cell(row));
-        let is_shifted = |(origin, has_addresses): (usize, &bool)| {
-            let is_possible = match origin.cmp(&self.index) {
+        let may_be_split = [false, true]
+            .map(|trusts_ids| LazyCell::new(move || self.may_have_split_cell(row, trusts_ids)));
+        let is_shifted = |(origin, column): (usize, &ColumnEvidence)| {
+            let other_index =
+                (2 * self.index).checked_sub(origin).filter(|index| has_address(*index));
+            let Some(other_index) =
+                other_index.filter(|_| column.names_party || column.has_address)
+            else {
+                return false;
+            };
+            match origin.cmp(&self.index) {
                 Ordering::Less => {
-                    origin > 0 && !has_address(origin) && !is_blank(&row.cells[origin])
+                    // Weaker evidence suffices if the header expects the other address where it is.
+                    let is_expected = !column.has_address
+                        && address_columns.get(other_index).is_some_and(|other| other.names_party);
+                    let may_have_addresses = !(is_expected && column.names_text);
+                    origin > 0
+                        && !has_address(origin)
+                        && !is_blank(&row.cells[origin])
+                        && may_have_addresses
+                        && *may_be_split[usize::from(is_expected)]
                 }
                 Ordering::Equal => false,
                 Ordering::Greater => {
                     row.cells.len() + (origin - self.index) <= address_columns.len()
                 }
-            };
-            *has_addresses
-                && is_possible
-                && (2 * self.index).checked_sub(origin).is_some_and(has_address)
-                && (origin > self.index || *may_be_split)
+            }
         };
         match address_columns.iter().enumerate().any(is_shifted) {
             true => Err(RowError::AmbiguousAddress),
@@ -210,8 +229,9 @@ impl Column {
     }
 
     /// Returns whether two cells before the address may be one value with an unquoted delimiter. No value has
-    /// a tab, and an id such as `17` or `K-17` does not continue with a word that lacks a digit and a leading space.
-    fn may_have_split_cell(&self, row: &Row) -> bool {
+    /// a tab. With `trusts_ids`, an id such as `17` or `K-17`
+    /// does not continue with a word that lacks a digit and a leading space.
+    fn may_have_split_cell(&self, row: &Row, trusts_ids: bool) -> bool {
         let quoted_cells = row.list_quoted_cells();
         let is_split = |index: usize| {
             let [first, second] = [index - 1, index].map(|index| quote_cell(&row.cells[index]));
@@ -219,7 +239,7 @@ impl Column {
             let is_word = second.starts_with(char::is_alphabetic)
                 && !second.contains(char::is_numeric)
                 && !row.cells[index].starts_with(b" ");
-            quoted_cells[index - 1..=index] == [false; 2] && !(is_id && is_word)
+            quoted_cells[index - 1..=index] == [false; 2] && !(trusts_ids && is_id && is_word)
         };
         self.delimiter != b'\t' && (1..self.index).any(is_split)
     }
@@ -228,7 +248,7 @@ impl Column {
     fn parse_row(
         &self,
         row: &Row,
-        address_columns: &[bool],
+        address_columns: &[ColumnEvidence],
         prefix: AddressPrefix,
     ) -> Result<Option<Address>, RowError> {
         check_quotes(row, prefix)?;

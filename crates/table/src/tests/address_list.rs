@@ -92,6 +92,8 @@ fn row_without_its_own_address_is_named() {
         ("name,victim,address,note\n3M,Inc,$B,$A", "row 2: an omitted cell"),
         ("name,victim,address,note\nK-17, Inc, $B, $A", "row 2: an omitted cell"),
         ("name,address,victim name\n$A,$B", "row 2: an omitted cell"),
+        ("date,victim,address,note\n2027-01-05,Monday,$B,$A", "row 2: an omitted cell"),
+        ("name,victim wallet code,address,note\nSmith,Jo,$B,$A", "row 2: an omitted cell"),
         ("loss,victim,address,note\n1,200.50,$B,$A", "row 2: an omitted cell"),
         ("court,owner,address,linked address\nLima,John Smith,$A,$B", "quote its text cells"),
         ("name,address,victim\n$A,$B", "row 2: an omitted cell"),
