@@ -10,7 +10,8 @@ That needed a first indexer with fewer sources than a quorum, or one with a perm
 **First fix.** The reader took the first indexer's cursor if that had the time 0, and the stream looked caught up. That left the permanent gap, and guessed the end of a stream from a heartbeat.
 
 **Fix.** A late cursor has both parts, and each indexer advances its own. So the state may last for ever, and the guess is deleted, with the rule that suspended repairs.
-A failure of the first indexer no longer drops its part. The reader then tries `oldest` with the check of the other part at once, because it cannot tell an expired cursor from an outage.
+A failure of the first indexer no longer drops its part. Only after a 410 does the reader try `oldest`, with the check of the other part.
+The first version did so after any failure, and a model that tested it got the whole history again in 2 of 5 pauses of that indexer.
 
 | rejected | why |
 | --- | --- |
@@ -20,4 +21,4 @@ A failure of the first indexer no longer drops its part. The reader then tries `
 
 **Tests.** `late_feed_resumes_at_a_first_indexer_with_a_permanent_gap_or_without_a_complete_time` and `late_feed_starts_from_oldest_again_if_the_cursor_of_the_first_indexer_has_expired`.
 
-**Cost.** The cursor is twice as long in that state, and a silent first indexer takes two timeouts instead of one. `has_missing_credits` is false while the first indexer catches up, as at any start from `oldest`.
+**Cost.** The cursor is twice as long in that state. `has_missing_credits` is false while the first indexer catches up, as at any start from `oldest`.

@@ -35,6 +35,9 @@ pub trait FeedSource: Send + Sync {
         stream: &mut Self::Stream,
     ) -> impl Future<Output = Result<Option<FeedEvent>, Self::Error>> + Send;
 
+    /// Returns whether `error` is the indexer's statement that the requested entries have expired.
+    fn is_not_retained(error: &Self::Error) -> bool;
+
     fn get_time(&self) -> Duration;
 
     fn get_unix_time(&self) -> Duration;
@@ -54,8 +57,8 @@ pub struct FailoverReader<S: FeedSource> {
     has_delivered: bool,
     /// Whether the next read selects the next indexer.
     is_leaving: bool,
-    /// Whether the last connection has failed with the first indexer's part of a late cursor, which may have expired.
-    has_first_cursor_failed: bool,
+    /// Whether the first indexer has just refused its part of a late cursor.
+    has_first_cursor_expired: bool,
     connection: Option<Connection<S::Stream>>,
     connect_time: Duration,
     /// The failed connections since the last result.
@@ -99,7 +102,7 @@ impl<S: FeedSource> FailoverReader<S> {
             indexer_index: 0,
             has_delivered: false,
             is_leaving: false,
-            has_first_cursor_failed: false,
+            has_first_cursor_expired: false,
             connection: None,
             connect_time: Duration::ZERO,
             failure_count: 0,
@@ -136,8 +139,8 @@ impl<S: FeedSource> FailoverReader<S> {
                     // An indexer ends a stream that waits for its reader, or whose query has expired.
                     Some(Connection { has_progressed: true, .. }) => {}
                     Some(Connection { has_delivered: true, .. }) => self.select_next_indexer(),
-                    _ if self.select_first_cursor().is_some() => {
-                        self.has_first_cursor_failed = true;
+                    _ if S::is_not_retained(&error) && self.select_first_cursor().is_some() => {
+                        self.has_first_cursor_expired = true;
                     }
                     _ => {
                         self.select_next_indexer();
@@ -210,7 +213,7 @@ impl<S: FeedSource> FailoverReader<S> {
     /// Returns the first indexer's cursor after a late start, if the next connection presents it.
     fn select_first_cursor(&self) -> Option<StreamCursor> {
         let ReaderCursor::Late { first, .. } = self.parse_cursor()? else { return None };
-        first.filter(|_| self.indexer_index == 0 && !self.has_first_cursor_failed)
+        first.filter(|_| self.indexer_index == 0 && !self.has_first_cursor_expired)
     }
 
     /// Returns the request with the cursor from which the current indexer repeats the least.
@@ -247,7 +250,7 @@ impl<S: FeedSource> FailoverReader<S> {
             self.repair_interval = MIN_REPAIR_INTERVAL;
         }
         self.is_leaving = (is_stalled || is_repair_due) && self.own_cursors.len() > 1;
-        (self.has_delivered, self.has_first_cursor_failed, self.failure_count) = (true, false, 0);
+        (self.has_delivered, self.has_first_cursor_expired, self.failure_count) = (true, false, 0);
         self.request.cursor = Some(event.cursor.clone());
         event
     }
@@ -289,7 +292,7 @@ impl<S: FeedSource> FailoverReader<S> {
 
     fn select_next_indexer(&mut self) {
         (self.connection, self.has_delivered, self.is_leaving) = (None, false, false);
-        self.has_first_cursor_failed = false;
+        self.has_first_cursor_expired = false;
         self.indexer_index = (self.indexer_index + 1) % self.own_cursors.len();
     }
 }

@@ -102,6 +102,10 @@ impl FeedSource for Indexers {
         self.add_indexer_context(*index, stream.read_event().await.map(Some))
     }
 
+    fn is_not_retained(error: &anyhow::Error) -> bool {
+        error.downcast_ref().is_some_and(ClientError::is_not_retained)
+    }
+
     fn get_time(&self) -> Duration {
         self.start.elapsed()
     }
@@ -173,10 +177,6 @@ impl IndexerSource for Indexers {
     ) -> Result<TotalsPage> {
         let client = self.authorize_client(index).await?;
         self.add_indexer_context(index, client.read_totals(address, dates, cursor).await)
-    }
-
-    fn is_not_retained(error: &anyhow::Error) -> bool {
-        error.downcast_ref().is_some_and(ClientError::is_not_retained)
     }
 
     fn report_invalid(&self, index: usize, cause: impl Display) -> anyhow::Error {

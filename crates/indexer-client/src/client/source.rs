@@ -59,6 +59,10 @@ impl FeedSource for IndexerClients {
         stream.next().await.transpose()
     }
 
+    fn is_not_retained(error: &ClientError) -> bool {
+        error.is_not_retained()
+    }
+
     fn get_unix_time(&self) -> Duration {
         UNIX_EPOCH.elapsed().unwrap_or_default()
     }

@@ -17,23 +17,33 @@ struct ScriptedSource {
     /// The indexer and the cursor of each request.
     requests: Mutex<Vec<(usize, Option<String>)>>,
     time: Mutex<Duration>,
+    /// Whether a failure is a statement that the cursor has expired, which is also the error's value.
+    is_expired: bool,
 }
 
 impl FeedSource for ScriptedSource {
     type Stream = VecDeque<FeedEvent>;
-    type Error = ();
+    type Error = bool;
 
     fn count_indexers(&self) -> usize {
         2
     }
 
-    async fn open_stream(&self, index: usize, request: &StreamRequest) -> Result<Self::Stream, ()> {
+    async fn open_stream(
+        &self,
+        index: usize,
+        request: &StreamRequest,
+    ) -> Result<Self::Stream, bool> {
         self.requests.lock().push((index, request.cursor.clone()));
-        self.connections.lock().pop_front().map(VecDeque::from).ok_or(())
+        self.connections.lock().pop_front().map(VecDeque::from).ok_or(self.is_expired)
     }
 
-    async fn read_event(&self, stream: &mut Self::Stream) -> Result<Option<FeedEvent>, ()> {
-        stream.pop_front().map(Some).ok_or(())
+    async fn read_event(&self, stream: &mut Self::Stream) -> Result<Option<FeedEvent>, bool> {
+        stream.pop_front().map(Some).ok_or(self.is_expired)
+    }
+
+    fn is_not_retained(error: &bool) -> bool {
+        *error
     }
 
     fn get_time(&self) -> Duration {
@@ -202,15 +212,12 @@ fn late_feed_resumes_at_a_first_indexer_with_a_permanent_gap_or_without_a_comple
         assert_eq!(last.has_missing_credits, has_missing_credits);
 
         // After a restart, both indexers are down for one round.
-        let connections = vec![vec![], vec![], vec![], vec![build_first_event(20)]];
+        let connections = vec![vec![], vec![], vec![build_first_event(20)]];
         let mut reader = create_reader(Some(last.cursor), connections);
         assert!(reader.read_event().now_or_never().unwrap().is_err());
         read_events(&mut reader, 1);
         let [first, shared] = [build_cursor(19, 0), build_cursor(7, 900)].map(Some);
-        assert_eq!(
-            *reader.source.requests.lock(),
-            [(0, first.clone()), (0, None), (1, shared), (0, first)]
-        );
+        assert_eq!(*reader.source.requests.lock(), [(0, first.clone()), (1, shared), (0, first)]);
     }
 }
 
@@ -219,6 +226,7 @@ fn late_feed_starts_from_oldest_again_if_the_cursor_of_the_first_indexer_has_exp
     let (shared, first) = (build_cursor(7, 900), build_cursor(1, 0));
     let connections = vec![vec![], vec![build_event(5, 0)], vec![build_event(9, 900)]];
     let mut reader = create_reader(Some(format!("{shared}-late{first}")), connections);
+    reader.source.is_expired = true;
     let cursor = read_events(&mut reader, 1).remove(0).cursor;
     assert_eq!(cursor, format!("{shared}-late{}", build_cursor(5, 0)));
     assert_eq!(*reader.source.requests.lock(), [(0, Some(first)), (0, None), (0, Some(shared))]);

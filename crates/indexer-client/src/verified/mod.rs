@@ -81,9 +81,6 @@ pub trait IndexerSource: FeedSource + 'static {
         cursor: Option<&str>,
     ) -> impl Future<Output = Result<TotalsPage, Self::Error>> + Send;
 
-    /// Returns whether `error` is the indexer's statement that the requested entries have expired.
-    fn is_not_retained(error: &Self::Error) -> bool;
-
     /// Returns the error for a response that has failed its verification.
     fn report_invalid(&self, index: usize, cause: impl Display) -> Self::Error;
 }

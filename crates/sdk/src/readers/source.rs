@@ -110,6 +110,10 @@ impl FeedSource for HostIndexers {
         stream.read_event(self.build_transport(*index)).await
     }
 
+    fn is_not_retained(error: &RequestError) -> bool {
+        error.code == NOT_RETAINED
+    }
+
     fn get_time(&self) -> Duration {
         self.client.host.get_time()
     }
@@ -182,10 +186,6 @@ impl IndexerSource for HostIndexers {
         cursor: Option<&str>,
     ) -> Result<TotalsPage, RequestError> {
         self.get_json(index, &format_path(address, "totals", dates.list_parameters(cursor))).await
-    }
-
-    fn is_not_retained(error: &RequestError) -> bool {
-        error.code == NOT_RETAINED
     }
 
     fn report_invalid(&self, index: usize, cause: impl Display) -> RequestError {
