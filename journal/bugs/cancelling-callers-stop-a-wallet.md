@@ -24,3 +24,11 @@
 **Tests.** `payments_that_their_callers_cancel_resume_after_an_outage` and `third_cancellation_in_a_row_waits_for_the_submission_unless_that_fails_or_expires`.
 
 **Cost.** In that state, the cancellation of a proposed or signed payment usually gives `already_signed` and the receipt.
+
+## Two devices
+
+A model that tested this fix made 0 of 228 payments with two devices whose callers cancel after 2 s. An unsigned cancelled payment needs a marker, and after any failure the wallet closed a slot for that instead of paying.
+A lost ballot is such a failure, so each device revoked the other's slot.
+
+The count now includes every cancelled slot, and delays that revocation too. Preempted ballots do not end the delay, and nor do the first two other failures of a ballot.
+In `two_devices_whose_callers_cancel_keep_paying`, 125 to 129 of 200 payments are then made within their 2 s, in four seeds of virtual time with a round trip of 100 to 140 ms.

@@ -31,6 +31,13 @@ pub(super) enum MarkerScope {
     Stored,
 }
 
+/// The consecutive cancellations that the wallet has taken since its opening, while it has had a stored payment.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CancellationRun {
+    length: u32,
+    is_own: bool,
+}
+
 fn get_tag(ballot: Ballot) -> DecisionTag {
     std::array::from_fn(|index| ballot.nonce[1 + index])
 }
@@ -72,8 +79,11 @@ impl<S: Store> WalletMachine<S> {
                 || self.can_complete_copy_marker())
     }
 
+    /// Returns whether a cancellation of the next slot would complete [`COPY_MARKER_LENGTH`] consecutive ones, of
+    /// which this store is the author of all or of none.
     fn can_complete_copy_marker(&self) -> bool {
-        self.cancelled_slot_count >= COPY_MARKER_LENGTH - 1
+        self.cancellation_run.length >= COPY_MARKER_LENGTH - 1
+            && self.cancellation_run.is_own == self.is_decision_own()
     }
 
     /// Takes the `certified` transfer of the next slot, before the state does.
@@ -86,6 +96,7 @@ impl<S: Store> WalletMachine<S> {
         } else if self.can_complete_copy_marker()
             && self.state.has_queue_identity()
             && !self.state.has_other_devices()
+            && !self.has_seen_other_ballot
         {
             Some(MarkerScope::Stored)
         } else {
@@ -94,9 +105,20 @@ impl<S: Store> WalletMachine<S> {
     }
 
     pub(super) fn record_marker_slot(&mut self, certified: &Transfer) {
-        let is_counted = certified.is_cancellation() && self.state.has_stored_payments();
-        self.cancelled_slot_count =
-            if is_counted { self.cancelled_slot_count.saturating_add(1) } else { 0 };
+        let (is_own, run) = (self.is_decision_own(), self.cancellation_run);
+        let length = match certified.is_cancellation() && self.state.has_stored_payments() {
+            true if run.is_own == is_own => run.length.saturating_add(1),
+            is_counted => is_counted.into(),
+        };
+        self.cancellation_run = CancellationRun { length, is_own };
+    }
+
+    /// Takes a verified `report`. A ballot shows another device before its first transfer does.
+    pub(super) fn record_ballot_authors(&mut self, report: &AcceptorReport) {
+        let states = report.states.iter().map(|state| &state.body);
+        let mut headers = states.flat_map(|each| each.accepted.into_iter().chain([each.promised]));
+        self.has_seen_other_ballot |=
+            headers.any(|header| header.ballot.nonce[0] != self.get_own_number());
     }
 
     /// Follows the withdrawal of the signed payments.

@@ -57,6 +57,7 @@ pub use funds::{CREDIT_TIMEOUT, LATE_CREDIT_TIMEOUT};
 pub use interface::{
     Action, ActionResult, Effects, ExpiryStep, Progress, RestorePolicy, RestoreState, RetryReason,
 };
+use markers::CancellationRun;
 use openings::Recipients;
 pub use ownership::SlotAccess;
 use pauses::Pauses;
@@ -153,8 +154,9 @@ pub struct WalletMachine<S> {
     preflights: PreflightPolicy,
     copy_check: CopyCheck,
     unpaid_reports: UnpaidReports,
-    /// The consecutive cancellations that the wallet has taken since its opening, while it has had a stored payment.
-    cancelled_slot_count: u32,
+    cancellation_run: CancellationRun,
+    /// Whether validators have shown a ballot with another device number since the opening.
+    has_seen_other_ballot: bool,
     conflict_check: ConflictCheck,
     funds_check: FundsCheck,
     wall_clock: WallClock,
@@ -225,7 +227,8 @@ impl<S: Store> WalletMachine<S> {
             preflights: PreflightPolicy::default(),
             copy_check: CopyCheck::default(),
             unpaid_reports: UnpaidReports::default(),
-            cancelled_slot_count: 0,
+            cancellation_run: CancellationRun::default(),
+            has_seen_other_ballot: false,
             conflict_check: ConflictCheck::default(),
             funds_check: FundsCheck::default(),
             wall_clock: WallClock::default(),

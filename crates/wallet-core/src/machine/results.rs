@@ -449,7 +449,7 @@ impl<S: Store> WalletMachine<S> {
             self.expiry_margin.record_final_transfer();
         }
         let is_undisturbed = payment_count > 0 && self.state.queue.get_revoking_keys().is_empty();
-        self.revocation_delay.record_closed_slot(is_undisturbed);
+        self.revocation_delay.record_closed_slot(transfer.is_cancellation(), is_undisturbed);
         for payment in self.state.queue.iter_payments().take(payment_count) {
             self.confirmed_keys.remove(&payment.key);
         }

@@ -1,20 +1,21 @@
 //! Lets a transfer finish although a caller cancels one of its payments.
 //!
 //! If callers cancel after a timeout, the oldest payment of a backlog is always about to be cancelled, so each
-//! transfer would lose its slot. After [`MAX_LOST_SLOTS`] such slots, a revocation waits until an action fails. The
+//! transfer would lose its slot. After [`MAX_LOST_SLOTS`] such slots, a revocation waits until the attempt fails. The
 //! cancellation then finds its payment final, as it can for any signed one. An expiry never waits.
 
 use std::time::Duration;
 
-use super::{RestoreState, WalletMachine};
+use super::{RestoreState, RetryReason, WalletMachine};
 use crate::Store;
 
 /// One lost slot is an ordinary cancellation.
 const MAX_LOST_SLOTS: u32 = 2;
+const MAX_BALLOT_FAILURES: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct RevocationDelay {
-    /// Rises with each slot that a cancellation revokes, and falls with each final transfer without one.
+    /// Rises with each cancelled slot, and falls with each own final transfer without a cancelled payment.
     lost_slot_count: u32,
     /// The earliest expiry time of the open transfer's payments that are cancelled or have expired.
     expires_at: Option<Duration>,
@@ -26,8 +27,9 @@ impl RevocationDelay {
         self.expires_at = Some(self.expires_at.map_or(expires_at, |time| time.min(expires_at)));
     }
 
-    pub fn record_closed_slot(&mut self, is_undisturbed_payment: bool) {
-        self.lost_slot_count = self.lost_slot_count.saturating_sub(is_undisturbed_payment.into());
+    pub fn record_closed_slot(&mut self, is_cancellation: bool, is_undisturbed_payment: bool) {
+        let count = self.lost_slot_count.saturating_add(is_cancellation.into());
+        self.lost_slot_count = count.saturating_sub(is_undisturbed_payment.into());
         self.expires_at = None;
     }
 }
@@ -40,17 +42,22 @@ impl<S: Store> WalletMachine<S> {
         }
         let (delay, unix_now) = (&self.revocation_delay, self.get_unix_time(now));
         let has_expired = delay.expires_at.is_some_and(|time| time <= unix_now);
-        let must_wait = delay.lost_slot_count >= MAX_LOST_SLOTS
-            && !has_expired
-            && !self.state.is_revoked()
-            && self.failure_count == 0
-            && self.restore == RestoreState::NotNeeded
-            && !self.is_checking_copies();
-        if !must_wait {
-            let is_lost = !has_expired && !self.state.is_revoked();
-            self.revocation_delay.lost_slot_count += u32::from(is_lost);
+        if has_expired || !self.must_delay_revocation() {
             self.revoke_next_slot();
         }
+    }
+
+    /// Returns whether the wallet's next transfer precedes a revocation. A ballot also fails if another device has
+    /// preempted it or has used the slot, so only repeated failures of another kind count.
+    pub(super) fn must_delay_revocation(&self) -> bool {
+        let is_contended = self.state.get_pending().is_none()
+            && self.revoker.has_attempts()
+            && (self.failure_count <= MAX_BALLOT_FAILURES
+                || self.retry_reason == Some(RetryReason::CompetingDevice));
+        self.revocation_delay.lost_slot_count >= MAX_LOST_SLOTS
+            && (self.failure_count == 0 || is_contended)
+            && self.restore == RestoreState::NotNeeded
+            && !self.is_checking_copies()
     }
 
     /// Returns the Unix time at which a delayed revocation must start.

@@ -135,7 +135,7 @@ impl<S: Store> WalletMachine<S> {
     pub(super) fn update_backup_differences(&mut self) {
         self.state.backups.has_later_expiry = !self.unpaid_reports.shortened_keys.is_empty();
         if !self.state.has_stored_payments() {
-            self.cancelled_slot_count = 0;
+            self.cancellation_run = Default::default();
         }
     }
 
@@ -191,7 +191,7 @@ impl<S: Store> WalletMachine<S> {
         self.revoker.record_action(now);
         let needs_marker = !self.unpaid_reports.unmarked_epochs.is_empty() && self.can_close_slot();
         let is_transfer_enough = self.iter_next_outputs().next().is_some()
-            && self.failure_count == 0
+            && (self.failure_count == 0 || self.must_delay_revocation())
             && !(needs_marker && self.state.backups.needs_closed_slot);
         if is_transfer_enough
             || self.is_checking_copies()

@@ -4,8 +4,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use quorumpay_protocol::testing::TestNetwork;
 use quorumpay_wallet::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-use crate::{model::*, openings};
+use crate::{devices::open_device, model::*, openings};
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 const ARRIVAL_INTERVAL: Duration = Duration::from_millis(20);
@@ -131,4 +133,54 @@ fn payments_that_their_callers_cancel_resume_after_an_outage() {
 #[test]
 fn preparations_and_payments_do_not_starve_each_other() {
     run_outages(Caller::Preparing, true);
+}
+
+/// Runs two devices that have never paid, with 10 cancelling callers per second, from the start of an outage. Returns
+/// how many of the 200 payments from 10 s on are made.
+fn run_cancelling_devices(seed: u64) -> usize {
+    let (mut model, mut random) = (Model::new(1_000_000), ChaCha8Rng::seed_from_u64(seed));
+    let mut devices = [1, 2].map(|number| {
+        let store = create_store(KeyOrigin::Generated).copy_with_identity(vec![number]);
+        (open_device(&mut model, store, number), None)
+    });
+    let (outage_end, mut finished) = (model.now + OUTAGE, BTreeSet::new());
+    for step in 0..1650usize {
+        model.now += ARRIVAL_INTERVAL;
+        let now = model.now;
+        for (index, (machine, in_flight)) in devices.iter_mut().enumerate() {
+            if step % 10 == index * 5 {
+                machine.enqueue(&[build_payment(&step.to_string(), 1)]).unwrap();
+                let due = step.checked_sub(100).map(|step| step.to_string().parse().unwrap());
+                if let Some(key) = due.filter(|key| !finished.contains(key)) {
+                    machine.prepare_cancellation(&[key]).unwrap();
+                }
+            }
+            if let Some((action, _)) = in_flight.take_if(|(_, end_time)| *end_time <= now) {
+                let result = match now < outage_end {
+                    true => ActionResult::Failed(RequestError::new("unreachable", "no link")),
+                    false => model.perform_action(action),
+                };
+                machine.handle_result(now, result);
+            }
+            let effects = machine.poll(now).unwrap();
+            for (key, result) in effects.results {
+                let is_expected = matches!(result, Ok(_) | Err(WalletError::Cancelled(_)));
+                assert!(is_expected, "seed={seed}, {result:?}");
+                assert_eq!(model.get_paid_memos().contains(&key.as_str()), result.is_ok());
+                finished.insert(key);
+            }
+            if let Some(action) = effects.action {
+                let jitter = ARRIVAL_INTERVAL * random.random_range(0..3);
+                *in_flight = Some((action, now + ROUND_TRIP + jitter));
+            }
+        }
+    }
+    let steps = model.get_paid_memos().into_iter().map(|memo| memo.parse().unwrap());
+    steps.filter(|step: &usize| (500..1500).contains(step)).count()
+}
+
+#[test]
+fn two_devices_whose_callers_cancel_keep_paying() {
+    let paid_counts = Vec::from_iter((0..4).map(run_cancelling_devices));
+    assert!(paid_counts.iter().all(|count| *count >= 100), "{paid_counts:?}");
 }
