@@ -32,3 +32,6 @@ A lost ballot is such a failure, so each device revoked the other's slot.
 
 The count now includes every cancelled slot, and delays that revocation too. Preempted ballots do not end the delay, and nor do the first two other failures of a ballot.
 In `two_devices_whose_callers_cancel_keep_paying`, 125 to 129 of 200 payments are then made within their 2 s, in four seeds of virtual time with a round trip of 100 to 140 ms.
+
+On processes with a debug build and a busy machine, three runs made 114 of 266, 121 of 257 and 93 of 253 payments, and the slowest cancellation took 11.8 s instead of 54 s. That misses the tester's limit of 80%.
+Without cancellations, 253 of about 390 payments took over 2 s there, because the devices take turns. So such callers still cancel over half of their payments.

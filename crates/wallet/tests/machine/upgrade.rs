@@ -221,6 +221,24 @@ fn migrated_store_confirms_its_unsigned_payments_unless_it_has_signed_since() {
 }
 
 #[test]
+fn restored_store_confirms_no_payment_after_an_imported_transfer_of_kind_0() {
+    let (mut model, store) = (Model::new(100), create_store(KeyOrigin::Imported));
+    let slot = Slot { sender: TestNetwork::derive_address(0), sequence: Sequence::ZERO };
+    let plain = Transfer::new(slot, vec![build_payment("plain", 1).output]).unwrap();
+    let network_id = *model.cluster.test.network.get_id();
+    model.submit_transfer(plain.sign(&network_id, &TestNetwork::derive_account_key(0)));
+    let mut machine = model.open_default(store.clone());
+    crate::devices::defaults::restore_wallet(&mut model, &mut machine);
+    machine.enqueue(&[build_payment("a", 1)]).unwrap();
+    machine.commit_changes().unwrap();
+
+    let mut machine = model.open_default(store);
+    machine.distrust_migrated_payments();
+    model.run_machine(&mut machine);
+    assert!(model.get_paid_memos().contains(&"a"));
+}
+
+#[test]
 fn restore_cancellation_and_other_device_confirm_no_payment() {
     for is_signed_repeat in [false, true] {
         let (mut model, store, payments) = create_store_with_a_misread_fee(is_signed_repeat);

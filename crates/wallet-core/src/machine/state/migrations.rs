@@ -151,13 +151,13 @@ impl<S: Store> State<S> {
         self.set_unconfirmed_keys(unsigned.map(|payment| payment.key.clone()).collect());
     }
 
-    /// Only releases before 0.3.0 sign transfers of kind 0. It has no effect once a migration has left its record.
+    /// No wallet signs transfers of kind 0 since release 0.3.0. A store that has imported one has a device number, and a
+    /// migrated store gets its number only once it is online. It has no effect once a migration has left its record.
     pub fn record_migrated_payments(&mut self) {
         let last = self.last_certificate.as_ref().map(|last| &last.transfer);
-        let is_old = self.get_open_transfer().or(last).is_some_and(|transfer| {
-            transfer.get_randomness() == Randomness::None && !self.is_from_other_device(transfer)
-        });
-        if is_old && self.unconfirmed_keys.is_none() {
+        let is_old = (self.get_open_transfer().or(last))
+            .is_some_and(|transfer| transfer.get_randomness() == Randomness::None);
+        if is_old && self.device.is_none() && self.unconfirmed_keys.is_none() {
             let unsigned = self.queue.iter_payments().skip(self.queue.count_signed());
             self.set_unconfirmed_keys(unsigned.map(|payment| payment.key.clone()).collect());
         }
