@@ -239,6 +239,27 @@ fn restored_store_confirms_no_payment_after_an_imported_transfer_of_kind_0() {
 }
 
 #[test]
+fn cancellation_does_not_make_a_store_count_as_migrated() {
+    let mut model = Model::new(100);
+    let payments = ["signed", "queued"].map(|key| build_payment(key, 1));
+    let store = create_old_store(&model, |contents| {
+        contents.pending = Some(sign_first_transfer(&model, &payments[..1]));
+        contents.queue = payments.to_vec();
+    });
+    let mut machine = model.open_default(store.clone());
+    machine.prepare_cancellation(&[payments[0].key.clone()]).unwrap();
+    while model.certified.is_empty() {
+        model.run_actions(&mut machine, 1).unwrap();
+    }
+    machine.commit_changes().unwrap();
+
+    let mut machine = model.open_default(store);
+    machine.distrust_migrated_payments();
+    model.run_machine(&mut machine);
+    assert_eq!(model.get_paid_memos(), ["queued"]);
+}
+
+#[test]
 fn restore_cancellation_and_other_device_confirm_no_payment() {
     for is_signed_repeat in [false, true] {
         let (mut model, store, payments) = create_store_with_a_misread_fee(is_signed_repeat);

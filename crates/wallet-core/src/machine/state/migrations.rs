@@ -155,8 +155,9 @@ impl<S: Store> State<S> {
     /// migrated store gets its number only once it is online. It has no effect once a migration has left its record.
     pub fn record_migrated_payments(&mut self) {
         let last = self.last_certificate.as_ref().map(|last| &last.transfer);
-        let is_old = (self.get_open_transfer().or(last))
-            .is_some_and(|transfer| transfer.get_randomness() == Randomness::None);
+        let is_old = (self.get_open_transfer().or(last)).is_some_and(|transfer| {
+            transfer.get_randomness() == Randomness::None && !transfer.is_cancellation()
+        });
         if is_old && self.device.is_none() && self.unconfirmed_keys.is_none() {
             let unsigned = self.queue.iter_payments().skip(self.queue.count_signed());
             self.set_unconfirmed_keys(unsigned.map(|payment| payment.key.clone()).collect());
