@@ -24,6 +24,37 @@ restricted first, the peak was 593–723 MB in twelve runs, against 493–525 MB
 That test failed again at 810 MB, and six further runs had 661 to 792 MB. A build from before the latest changes to admission had 694 to 749 MB. A gateway's frame budget of 8 MiB admits 170,000 reads to one poll,
 and each is copied through several growing vectors until its refusal is encoded. With 2 MiB, five runs had 573 to 594 MB. We first blamed the spare capacity of the replies that wait for a worker; shrinking it changed nothing (682 to 805 MB).
 
+## What held the rest
+
+CI then failed at 830 MB, on a commit that still had the budget of 8 MiB. With 2 MiB, a model logged every allocation of at least 60,000 bytes in one run that peaked at 555 MB.
+That run had the third change below. At most 238 MiB of them were live:
+
+| holder | MiB |
+| --- | --: |
+| 79 received frames that wait for the budget, in buffers of 1.5 MB | 115 |
+| the queue of reads, at 296 bytes for each, in deques that double | 63 |
+| one poll's completions, at 192 bytes for each | 12 |
+| two decoded frames, at 200 bytes for each read | 12 |
+
+The allocator holds the other half. It keeps freed blocks for 60 s, and vectors that double leave blocks of many sizes. With `MIMALLOC_PURGE_DELAY` at 0, 100 and 1000, the
+unchanged build peaked at 242–273, 392 and 495 MB. We kept the delay: at 0 the test took twice as long, and ordinary traffic would take page faults (journal/peak.md).
+
+| change | test |
+| --- | --- |
+| A receive buffer's margin is one read instead of half a frame, so that a long frame more often needs only one large buffer | `long_frame_reserves_a_bounded_margin` |
+| `decode_operations` reserves its vector from the mean length of the first 256 operations | `long_frame_of_reads_is_decoded_without_spare_capacity` |
+| A poll sheds at most 16,384 expired operations of a class, and the next follows at once. Shed operations are no longer copied to two further vectors, and replies wait for a worker without their capacity | `queue_that_expires_during_a_pause_is_shed_in_bounded_polls` |
+
+We first blamed the copies of the third row, but that change alone gave only 539–576 MB in five runs, against 531–612 MB in ten. The first two were measured only together with it.
+These are the peaks of debug builds that ran side by side, with 4 validators and one funded account, on 32 cores at a load of about 40:
+
+| | runs of each | before | after |
+| --- | --: | --: | --: |
+| the unchanged test | 10 | 551–604 MB | 468–533 MB |
+| the engine's thread at niceness 8, on one core with a busy loop | 5 | 432–478 MB | 384–420 MB |
+
+So a starved engine lowers the peak. The cap is 805 MB. The throughput of ordinary traffic was not measured.
+
 ## Elsewhere
 
 `Links` already bounded its events by bytes. An HTTP body stays charged until its handler returns. The certificate of a replay is no longer than its request,

@@ -28,6 +28,8 @@ pub const GATEWAY_PROTOCOL: &str = "quorumpay-gateway/3";
 const TARGET_FRAME_BYTES: usize = 64 << 10;
 /// A client's frame: the target size plus the largest transfer (440 KB) and its votes.
 const MAX_CLIENT_FRAME_BYTES: usize = 1 << 20;
+/// The mean length of a frame's first operations predicts how many follow.
+const SAMPLED_OPERATION_COUNT: usize = 256;
 
 /// In a request to `/v1/operations`, the number of key changes that the client has. A gateway with more sends all.
 pub const KEY_CHANGE_COUNT_HEADER: &str = "quorumpay-key-changes";
@@ -266,8 +268,13 @@ pub fn decode_frame<M: BorshDeserialize>(mut frame: &[u8]) -> Result<Vec<M>, Dec
 pub fn decode_operations(
     mut frame: &[u8],
 ) -> Result<(Vec<TaggedOperation>, Option<u64>), DecodeError> {
-    let mut operations = Vec::new();
+    let (mut operations, frame_length) = (Vec::new(), frame.len());
     while !frame.is_empty() {
+        if operations.len() == SAMPLED_OPERATION_COUNT {
+            // Doubling would leave the allocator with megabytes of freed vectors for each long frame.
+            let mean_length = (frame_length - frame.len()) / SAMPLED_OPERATION_COUNT;
+            operations.reserve(frame.len().div_ceil(mean_length));
+        }
         let tag = u64::deserialize(&mut frame)?;
         if frame.first().is_some_and(|variant_index| !Operation::has_variant(*variant_index)) {
             return Ok((operations, Some(tag)));
@@ -300,6 +307,14 @@ mod tests {
         let frames = builder.take_frames();
         let actual = Vec::from_iter(frames.iter().map(|frame| decode_operations(frame).unwrap().0));
         assert_eq!(actual, [vec![(0, recipients), (1, rare)], vec![(2, read)]]);
+    }
+
+    #[test]
+    fn long_frame_of_reads_is_decoded_without_spare_capacity() {
+        let read = Operation::Read { address: Address([9; 32]), min_sequence: Sequence(3) };
+        let frame = codec::encode(&(0u64, read)).repeat(21_000);
+        let (operations, _) = decode_operations(&frame).unwrap();
+        assert_eq!((operations.len(), operations.capacity()), (21_000, 21_000));
     }
 
     #[test]

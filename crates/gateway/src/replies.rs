@@ -40,12 +40,15 @@ impl ReplySender {
 
     pub fn send_completions(&self, mut completions: Completions) {
         let is_read = |reply: &Reply| matches!(reply, Reply::Preflight(_) | Reply::Account(_));
-        if completions.iter().filter(|each| is_read(&each.reply)).count() >= MIN_DELEGATED_REPLIES
+        let read_count = completions.iter().filter(|each| is_read(&each.reply)).count();
+        if read_count >= MIN_DELEGATED_REPLIES
             && let Ok(permit) = self.delegated.try_reserve()
         {
-            let others = completions.extract_if(.., |each| !is_read(&each.reply)).collect();
-            send_to_sessions(others, &self.slow_reader_disconnects);
-            return permit.send(completions);
+            // The vector that waits for the worker must not have the capacity of a poll's shed operations.
+            let mut reads = Vec::with_capacity(read_count);
+            reads.extend(completions.extract_if(.., |each| is_read(&each.reply)));
+            send_to_sessions(completions, &self.slow_reader_disconnects);
+            return permit.send(reads);
         }
         send_to_sessions(completions, &self.slow_reader_disconnects);
     }

@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 
-use crate::TransportError;
+use crate::{TransportError, tls_session::MAX_IO_LENGTH};
 
 const HEADER_LENGTH: usize = size_of::<u32>();
 
 /// A partial frame reserves at most this many times the bytes that have arrived.
 const MAX_RESERVE_FACTOR: usize = 16;
+
+/// The most plaintext of one read, which completes a TLS record of up to 16 KiB from the read before.
+const MAX_MARGIN_LENGTH: usize = MAX_IO_LENGTH + (16 << 10);
 
 /// An encoded empty frame.
 pub(crate) const KEEPALIVE: [u8; HEADER_LENGTH] = [0; HEADER_LENGTH];
@@ -52,7 +55,8 @@ impl FrameDecoder {
             }
             if length > remainder.len() {
                 // Growing in one step saves copies. The margin is for the start of the next frame.
-                let capacity = (length + length / 2).min(MAX_RESERVE_FACTOR * remainder.len());
+                let margin = (length / 2).min(MAX_MARGIN_LENGTH);
+                let capacity = (length + margin).min(MAX_RESERVE_FACTOR * remainder.len());
                 self.buffer.reserve_exact(capacity.saturating_sub(remainder.len()));
                 return Ok(None);
             }
@@ -103,6 +107,15 @@ mod tests {
         decoder.get_input_buffer().extend([0, 0, 0, 0x40, 7]);
         assert_eq!(decoder.decode_frame().unwrap(), None);
         assert!(decoder.buffer.capacity() < 64);
+    }
+
+    #[test]
+    fn long_frame_reserves_a_bounded_margin() {
+        let (length, mut decoder) = (1 << 20, FrameDecoder::new(1 << 20));
+        decoder.get_input_buffer().extend(encode_header(&vec![0; length]));
+        decoder.get_input_buffer().extend(vec![0; length / 4]);
+        assert_eq!(decoder.decode_frame().unwrap(), None);
+        assert_eq!(decoder.get_capacity(), HEADER_LENGTH + length + MAX_MARGIN_LENGTH);
     }
 
     #[test]

@@ -23,7 +23,7 @@ mod restriction;
 mod round_robin;
 mod verification;
 
-use std::{num::NonZeroU32, sync::Arc, time::Duration};
+use std::{cell::Cell, mem, num::NonZeroU32, sync::Arc, time::Duration};
 
 pub(crate) use admission::PAYMENT_BYTES;
 use admission::{Admission, Class};
@@ -47,6 +47,9 @@ pub use verification::{VerificationJob, VerificationResult};
 const MAX_QUEUEING_TIME: Duration = Duration::from_millis(300);
 /// The interval of that check.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(50);
+/// The expired operations of one class that a poll sheds. The next poll follows at once. After a pause a whole queue
+/// expires, and 150,000 reads would take tens of megabytes in each vector on the way to their replies.
+const MAX_EXPIRED_PER_POLL: usize = 16_384;
 /// The queue of each class but reads. Half of it holds that time of 170,000 payments/s.
 const QUEUE_CAPACITY: usize = 16 << 20;
 /// Half of it holds that time of the reads' budget. A queued read takes several times its cost in memory.
@@ -256,7 +259,12 @@ impl<T: Clone + Send> GatewayMachine<T> {
         self.hold_due_batches(now);
         let mut output = self.driver.poll(now);
         self.has_verified = Default::default();
-        output.completions.append(&mut self.completions);
+        if !self.completions.is_empty() {
+            // Under an overload these are the majority, so they are not copied to another vector.
+            let from_driver =
+                mem::replace(&mut output.completions, mem::take(&mut self.completions));
+            output.completions.splice(..0, from_driver);
+        }
         self.account_for_output(now, &mut output);
         self.defer_frames(&mut output.frames);
         let admission_times = Class::ALL.map(|class| self.get_admission_time(class));
@@ -436,14 +444,21 @@ impl<T: Clone + Send> GatewayMachine<T> {
             return;
         }
         self.expiry_time = now + EXPIRY_INTERVAL;
-        self.timer.arm_timeout(self.expiry_time);
-        let is_expired =
-            |(open, _): &QueuedOperation<T>| now >= open.arrival_time + MAX_QUEUEING_TIME;
         for class in Class::ALL {
-            for expired in self.queues[class as usize].take_expired(is_expired) {
+            let expired_count = Cell::new(0);
+            let should_shed = |(open, _): &QueuedOperation<T>| {
+                let is_expired = now >= open.arrival_time + MAX_QUEUEING_TIME;
+                expired_count.set(expired_count.get() + usize::from(is_expired));
+                is_expired && expired_count.get() <= MAX_EXPIRED_PER_POLL
+            };
+            for expired in self.queues[class as usize].take_expired(should_shed) {
                 self.shed_operation(now, expired.item, expired.shed_arrival_time);
             }
+            if expired_count.get() > MAX_EXPIRED_PER_POLL {
+                self.expiry_time = now;
+            }
         }
+        self.timer.arm_timeout(self.expiry_time);
     }
 
     fn account_for_output(&mut self, now: Duration, output: &mut DriverOutput<OpenOperation<T>>) {

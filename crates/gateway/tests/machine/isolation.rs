@@ -55,6 +55,18 @@ fn read_queue_holds_only_what_its_budget_admits_before_the_timeout() {
 }
 
 #[test]
+fn queue_that_expires_during_a_pause_is_shed_in_bounded_polls() {
+    let (mut simulation, read) = (Simulation::new(), build_read(0, 0));
+    let reads = (0..70_000).map(|tag| (tag, read.clone()));
+    simulation.machine.submit_operations(simulation.now, FLOODING_CLIENT, reads);
+    let resume_time = simulation.now + Duration::from_secs(1);
+    while simulation.machine.get_open_count() > 0 {
+        let shed_count = simulation.machine.poll(resume_time).completions.len();
+        assert!((1..=16_384).contains(&shed_count), "one poll shed {shed_count} reads");
+    }
+}
+
+#[test]
 fn reads_with_an_unreachable_min_sequence_stay_within_the_restricted_share() {
     let (mut simulation, read) = (Simulation::new(), build_read(0, u64::MAX));
     let tags = simulation.run_load(1000, |simulation, _| {
