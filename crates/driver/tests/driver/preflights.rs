@@ -106,6 +106,25 @@ fn max_balance_awaits_a_distant_validator_while_at_most_f_refuse() {
     }
 }
 
+/// Validator 0 lags and refuses the bound, so the proof needs validator 3, which replies after `SLOW_REPLY_TIMEOUT`.
+#[test]
+#[should_panic(expected = "known issue: MaxBalance has no proof at a round trip of 700 ms")]
+fn known_issue_max_balance_lacks_its_proof_if_a_needed_validator_is_slow() {
+    let bound = Predicate::MaxBalance(Amount(INITIAL_BALANCE - 1));
+    let prove_bound = |round_trip_ms| {
+        let mut simulation = Simulation::new(4);
+        simulation.apply_transfer(1..4, &simulation.sign_transfer(0, 0, &[(1, 1)]));
+        simulation.set_round_trip(3..4, round_trip_ms);
+        simulation.prove_predicate(bound).0
+    };
+    assert_eq!(prove_bound(300), Some(bound));
+    assert_eq!(
+        prove_bound(700),
+        Some(bound),
+        "known issue: MaxBalance has no proof at a round trip of 700 ms"
+    );
+}
+
 #[test]
 fn wrong_balance_is_corrected_in_the_next_batch() {
     let mut simulation = Simulation::new(7);
