@@ -135,11 +135,12 @@ fn preparations_and_payments_do_not_starve_each_other() {
     run_outages(Caller::Preparing, true);
 }
 
-/// Runs two devices that have never paid, with 10 cancelling callers per second, from the start of an outage. Returns
-/// how many of the 200 payments from 10 s on are made.
-fn run_cancelling_devices(seed: u64) -> usize {
+/// Runs one or two devices that have never paid, with 10 cancelling callers per second in all, from the start of an
+/// outage. Returns how many of the 200 payments from 10 s on are made.
+fn run_cancelling_devices<const DEVICE_COUNT: usize>(seed: u64) -> usize {
     let (mut model, mut random) = (Model::new(1_000_000), ChaCha8Rng::seed_from_u64(seed));
-    let mut devices = [1, 2].map(|number| {
+    let mut devices: [_; DEVICE_COUNT] = std::array::from_fn(|index| {
+        let number = index as u8 + 1;
         let store = create_store(KeyOrigin::Generated).copy_with_identity(vec![number]);
         (open_device(&mut model, store, number), None)
     });
@@ -148,7 +149,7 @@ fn run_cancelling_devices(seed: u64) -> usize {
         model.now += ARRIVAL_INTERVAL;
         let now = model.now;
         for (index, (machine, in_flight)) in devices.iter_mut().enumerate() {
-            if step % 10 == index * 5 {
+            if step % (5 * DEVICE_COUNT) == index * 5 {
                 machine.enqueue(&[build_payment(&step.to_string(), 1)]).unwrap();
                 let due = step.checked_sub(100).map(|step| step.to_string().parse().unwrap());
                 if let Some(key) = due.filter(|key| !finished.contains(key)) {
@@ -181,6 +182,20 @@ fn run_cancelling_devices(seed: u64) -> usize {
 
 #[test]
 fn two_devices_whose_callers_cancel_keep_paying() {
-    let paid_counts = Vec::from_iter((0..4).map(run_cancelling_devices));
+    let paid_counts = Vec::from_iter((0..4).map(run_cancelling_devices::<2>));
     assert!(paid_counts.iter().all(|count| *count >= 100), "{paid_counts:?}");
+}
+
+/// The control has the same callers and outage, but no contention between devices.
+#[test]
+#[should_panic(expected = "known issue: two devices make under 80% of their payments")]
+fn known_issue_two_devices_whose_callers_cancel_make_too_few_payments() {
+    const MIN_PAID_COUNT: usize = 160;
+    let control_count = run_cancelling_devices::<1>(0);
+    assert!(control_count >= MIN_PAID_COUNT, "one device makes {control_count} of 200 payments");
+    let paid_counts = Vec::from_iter((0..4).map(run_cancelling_devices::<2>));
+    assert!(
+        paid_counts.iter().all(|count| *count >= MIN_PAID_COUNT),
+        "known issue: two devices make under 80% of their payments: {paid_counts:?} of 200"
+    );
 }
