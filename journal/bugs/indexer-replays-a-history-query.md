@@ -22,4 +22,4 @@ The first version read that file only at the start. A model that tested it follo
 
 **Cost.** A proxy is indistinguishable from a replayer, so a private indexer whose URL is not in its network file needs `urls`. Release 0.5.0 refuses the new form, so indexers upgrade first.
 
-**Limits.** Without `urls`, listed indexers accept each other's queries. A query that a user signs by hand, as for the support page, names no audience, nor does one of release 0.5.0.
+**Limits.** Without `urls`, listed indexers accept each other's queries (`known_issue_indexer_without_urls_accepts_a_query_for_another_listed_indexer`). A query that a user signs by hand, as for the support page, names no audience, nor does one of release 0.5.0.

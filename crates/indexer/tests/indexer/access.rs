@@ -270,3 +270,26 @@ async fn query_for_a_url_that_is_listed_after_the_start_is_accepted() {
         wait_for_value(expected, async || payroll.fetch_body(&path, &query).await.0).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a query for another listed indexer is accepted")]
+async fn known_issue_indexer_without_urls_accepts_a_query_for_another_listed_indexer() {
+    let mut payroll = Payroll::start().await;
+    payroll.fixture.stop_indexer().await;
+    payroll.fixture.config.urls = None;
+    payroll.fixture.config.network = payroll.fixture.get_path("network.toml");
+    let origins = ["https://own.example", "https://other.example", "https://unlisted.example"];
+    let mut file = payroll.fixture.keys.network.get_file().clone();
+    file.indexers = vec![origins[0].into(), origins[1].into()];
+    fs::write(&payroll.fixture.config.network, file.to_toml()).unwrap();
+    payroll.fixture.restart_indexer();
+    let path = format!("/v1/accounts/{}/counts", payroll.fixture.format_address(EMPLOYER));
+    let [own_query, other_query, unlisted_query] = origins.map(|origin| {
+        payroll.sign_query(EMPLOYER, QueryScope::HistoryAt(Audience::from_origin(origin)))
+    });
+    // Status 200 shows that the indexer has loaded `indexers` from the file.
+    wait_for_value(200, async || payroll.fetch_body(&path, &own_query).await.0).await;
+    assert_eq!(payroll.fetch_body(&path, &unlisted_query).await.0, 401);
+    let status = payroll.fetch_body(&path, &other_query).await.0;
+    assert_eq!(status, 401, "known issue: a query for another listed indexer is accepted");
+}

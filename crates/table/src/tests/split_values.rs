@@ -189,3 +189,36 @@ fn known_issue_unquoted_comma_that_gives_an_ordinary_row() {
     let result = parse_template("address,amount,tax\n$A,900.00,180.00\n$B,4,200.50");
     assert!(result.is_err(), "known issue: an unquoted comma changes an amount");
 }
+
+/// Asserts that a row with an unquoted `Smith,John` and an omitted memo is refused, or pays 4200.50.
+/// `cell` is the value of `column`, which is between the name and the gross amount.
+fn assert_split_name_keeps_amount(column: &str, cell: &str) {
+    let parse_row = |name: &str| {
+        let header = format!("address,name,{column},gross,amount,memo");
+        parse_template(&format!("{header}\n$A,{name},{cell},5000.00,4200.50"))
+            .map(|rows| rows[0].1.amount)
+    };
+    let expected = Amount(4_200_500_000);
+    assert_eq!(parse_row("\"Smith,John\""), Ok(expected));
+    if let Ok(actual) = parse_row("Smith,John") {
+        assert_eq!(actual, expected, "known issue: a split name shifts the amount");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a split name shifts the amount")]
+fn known_issue_split_name_before_a_date_shifts_the_amount() {
+    assert_split_name_keeps_amount("date", "2027-01-31");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a split name shifts the amount")]
+fn known_issue_split_name_before_an_id_shifts_the_amount() {
+    assert_split_name_keeps_amount("id", "E-17");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a split name shifts the amount")]
+fn known_issue_split_name_before_an_empty_cell_shifts_the_amount() {
+    assert_split_name_keeps_amount("bonus", "");
+}
