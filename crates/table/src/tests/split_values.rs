@@ -220,5 +220,5 @@ fn known_issue_split_name_before_an_id_shifts_the_amount() {
 #[test]
 #[should_panic(expected = "known issue: a split name shifts the amount")]
 fn known_issue_split_name_before_an_empty_cell_shifts_the_amount() {
-    assert_split_name_keeps_amount("bonus", "");
+    assert_split_name_keeps_amount("department", "");
 }
