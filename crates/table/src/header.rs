@@ -14,8 +14,19 @@ use crate::{
 /// More than a payroll system's export has. It bounds the summary.
 const MAX_LISTED_COLUMNS: usize = 256;
 /// A column whose header ends with one of these words has numbers.
-const MONEY_WORDS: [&str; 10] =
-    ["amount", "deductions", "fee", "gross", "hours", "net", "pay", "salary", "tax", "wage"];
+const MONEY_WORDS: [&str; 11] = [
+    "amount",
+    "bonus",
+    "deductions",
+    "fee",
+    "gross",
+    "hours",
+    "net",
+    "pay",
+    "salary",
+    "tax",
+    "wage",
+];
 /// A column whose header has one of these words has text, as `account name` does.
 const TEXT_WORDS: [&str; 8] =
     ["category", "class", "code", "group", "name", "region", "status", "type"];

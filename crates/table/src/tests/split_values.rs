@@ -155,6 +155,7 @@ fn total_row_is_no_control_total_if_an_unquoted_comma_may_have_split_it() {
 fn text_in_a_numeric_column_before_the_amount_may_be_split() {
     for template in [
         "address,name,gross,amount,memo\n$A,Smith,John,5000.00,4200.50",
+        "address,name,bonus,amount,memo\n$A,Smith,John,500.00,4200.50",
         "address,name,Gross pay,tax,amount,memo\n$A,Smith,John,5000.00,799.50,4200.50",
         "name,Brutto,amount,Steuer,memo,address\nAna,10,9,1,May,$B\nSmith,John,5000,4200,800,$A",
         "address,name,Lohn,amount,memo\n$A,Smith,John,5000.00,4200.50\n$B,Ana,10.00,9.00,May",
