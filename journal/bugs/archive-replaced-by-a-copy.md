@@ -45,3 +45,6 @@ On processes, with all archive files replaced by old copies or deleted during pa
 The tests are `archive_file_that_is_deleted_or_replaced_by_an_old_copy_is_restored`, which replaces the expected failure, and two in the storage crate's `archive.rs`.
 
 It costs the space of one copy for each file, while the original stays open. Segments beyond the newest 32, a deleted directory, and a file that is overwritten in place are not covered.
+
+A model that tested this fix deleted `archive.locks.index` within a second of a start, and it stayed missing in 3 of 3 runs: only the first periodic check opened the head, whose link count tells a deletion from a move.
+The archive now opens it at its start (`head_that_is_deleted_before_the_first_check_is_restored`).

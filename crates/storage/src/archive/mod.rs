@@ -108,6 +108,7 @@ impl Archive {
             written_files.lock().push(files.insert(Arc::new(last)).clone());
         }
         layout.lock().remove_other_files(&**disk, names, durable_count..indexed_count)?;
+        *reader.0.head_file.lock() = open_if_present(&**disk, &names.head, OpenMode::Read)?;
         for segment in reader.list_segments().iter().rev().take(MAX_OPEN_SEGMENTS).rev() {
             if let Some(number) = segment.data_files.clone().next_back() {
                 let files = SegmentFiles::open(

@@ -433,3 +433,14 @@ fn damage_of_any_byte_of_a_short_record_is_detected_and_repaired() {
         assert_eq!(fixture.data.save_image(), image);
     }
 }
+
+#[test]
+fn head_that_is_deleted_before_the_first_check_is_restored() {
+    let fixture = Fixture::new(1);
+    let reader = open_archive(&fixture, 0).unwrap().get_reader();
+    let expected = fixture.data.save_image();
+    assert!(!expected.is_empty());
+    expected.keys().for_each(|name| fixture.data.remove_file(name).unwrap());
+    while reader.restore_file(0).unwrap().is_some() {}
+    assert!(fixture.data.save_image() == expected);
+}
