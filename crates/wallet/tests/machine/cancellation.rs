@@ -444,10 +444,11 @@ fn checked_wallet_cancels_behind_its_own_pruned_transfer_once_it_can_close_the_n
 fn reopened_wallet_cancels_behind_its_own_pruned_transfer_after_an_indexer_outage() {
     let mut model = Model::new(100);
     let (_, store) = queue_behind_own_pruned_transfer(&mut model);
-    let mut machine = model.open_machine(store).unwrap();
+    let mut machine = model.open_machine(store.clone()).unwrap();
     assert_unconfirmed(&mut model, &mut machine, Model::perform_action);
     model.is_indexer_down = false;
     assert!(cancel_after_check(&mut model, &mut machine, Model::perform_action));
+    assert!(cancel_after_opening(&mut model, store));
 }
 
 #[test]
@@ -476,7 +477,12 @@ fn backup_behind_its_own_pruned_transfer_cancels_no_payment_that_is_locked_in_th
     model.set_down_count(3);
     model.submit_transfer(signed.unwrap());
     model.set_down_count(0);
-    model.is_indexer_down = true;
+    model.has_indexer = false;
+    let mut machine = model.open_machine(backup.copy_contents()).unwrap();
+    machine.prepare_cancellation(&["a".parse().unwrap()]).unwrap();
+    let results = model.run_actions(&mut machine, 60).unwrap();
+    assert!(results.iter().all(|(_, result)| !matches!(result, Err(WalletError::Cancelled(_)))));
+    (model.is_indexer_down, model.has_indexer) = (true, true);
     let mut machine = model.open_machine(backup.clone()).unwrap();
     assert_unconfirmed(&mut model, &mut machine, Model::perform_action);
     model.is_indexer_down = false;

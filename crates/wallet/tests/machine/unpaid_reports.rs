@@ -573,3 +573,17 @@ fn blocked_payment_expires_without_a_confirmation() {
         assert_eq!(model.get_paid_memos(), ["earlier"]);
     }
 }
+
+#[test]
+fn running_copy_of_an_owner_makes_no_cancelled_payment() {
+    let mut model = Model::new(100);
+    let (mut original, store) = back_up_request(&mut model, build_request(None));
+    let mut copy = model.open_default(store);
+    // The copy finds the slot undecided, and its connection then stalls.
+    model.run_actions(&mut copy, 1).unwrap();
+    end_payment(&mut model, &mut original, None);
+    assert!(is_reported_unpaid(&model.run_machine(&mut original)));
+    assert_eq!(model.get_paid_memos(), ["earlier"]);
+    model.run_machine(&mut copy);
+    assert_eq!(model.get_paid_memos(), ["earlier"]);
+}
