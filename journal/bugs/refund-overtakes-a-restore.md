@@ -7,8 +7,11 @@ After the restore, the same calls give `refund_exceeded`.
 
 **Cause.** A restore lets the wallet pay once it knows the sequence, and then imports the history. A confirmation passes missing transfers, so the refund was final before the other was counted.
 
-**Fix.** `refund` waits until the wallet's restores have returned. Refusing every confirmed refund beside a missing transfer would have stopped refunds whenever an indexer no longer retains one.
+**Fix.** A new refund's key counts as unconfirmed while a restore runs. Refusing every confirmed refund beside a missing transfer would have stopped refunds whenever an indexer no longer retains one.
 
-**Test.** `confirmed_refund_waits_for_the_history_of_a_running_restore`.
+**A first fix was wrong.** It let `refund` wait for the restore before it stored anything. A second model showed that a refund then gave `timeout` and was never paid, or was paid after the cancellation
+of its key had succeeded, in 2 of 2 runs each. A call must reach the store before it waits.
 
-**Cost.** A refund can time out during a slow restore. One that is repeated through `enqueue` does not wait.
+**Tests.** `confirmed_refund_does_not_overtake_the_history_of_a_running_restore` and `refund_is_stored_at_once_during_a_restore`.
+
+**Cost.** A confirmed refund beside a restore can get `possible_repeat`, and needs its confirmation again. One that is repeated through `enqueue` keeps its confirmation.

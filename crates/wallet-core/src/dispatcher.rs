@@ -25,7 +25,7 @@ type Responder<T> = oneshot::Sender<Result<T, WalletError>>;
 pub(crate) enum Command {
     Enqueue(Vec<PaymentRequest>),
     EnqueueWithDeadline(Payment, Duration),
-    Refund(Box<Refund>),
+    Refund { refund: Box<Refund>, is_restoring: bool },
     ListUnfinished(oneshot::Sender<Vec<UnfinishedPayment>>),
     ListFailed(oneshot::Sender<Vec<FailedPayment>>),
     ReadTransfer(Sequence, oneshot::Sender<Option<StoredTransfer>>),
@@ -154,7 +154,7 @@ impl<S: Store> Dispatcher<S> {
                     requests.iter().for_each(|each| state.prefetch_payment(&each.payment))
                 }
                 Command::EnqueueWithDeadline(payment, _) => state.prefetch_payment(payment),
-                Command::Refund(refund) => state.prefetch_payment(&refund.payment),
+                Command::Refund { refund, .. } => state.prefetch_payment(&refund.payment),
                 Command::Cancel(keys) => keys.iter().for_each(|key| state.prefetch_number(key)),
                 Command::Import(certificates) => (certificates.iter())
                     .for_each(|each| state.prefetch_unresolved(each.transfer.get_slot().sequence)),
@@ -253,7 +253,10 @@ impl<S: Store> Dispatcher<S> {
                 let status = self.machine.enqueue_with_deadline(&payment, deadline)?;
                 return Ok(vec![self.add_waiter(payment.key, status)]);
             }
-            Command::Refund(refund) => {
+            Command::Refund { refund, is_restoring } => {
+                if is_restoring {
+                    self.machine.revoke_new_confirmation(&refund.payment)?;
+                }
                 self.machine.register_refund(&refund)?;
                 return self.execute_command(Command::Enqueue(vec![refund.payment.into()]));
             }

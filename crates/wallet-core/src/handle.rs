@@ -59,10 +59,14 @@ impl WalletHandle {
     }
 
     /// Like [`Self::pay`], but fails with [`WalletError::RefundExceeded`] if this store's refunds of the
-    /// original payment would exceed it. It waits for a running restore, which may import further refunds.
+    /// original payment would exceed it. Its key counts as unconfirmed during a restore, which may import further refunds.
     pub async fn refund(&self, refund: Refund) -> Result<Receipt, WalletError> {
-        self.restores.closed().await;
-        self.send_command(Command::Refund(refund.into())).await?.remove(0).wait_for_receipt().await
+        let is_restoring = self.restores.receiver_count() > 0;
+        self.send_command(Command::Refund { refund: refund.into(), is_restoring })
+            .await?
+            .remove(0)
+            .wait_for_receipt()
+            .await
     }
 
     /// Permits the payments with `keys`, which have failed with [`WalletError::PossibleRepeat`], until
@@ -188,9 +192,9 @@ impl WalletHandle {
         self.send_command(Command::AcceptMissingHistory).await.map(drop)
     }
 
-    /// Delays [`Self::refund`] until the result is dropped. Hold it during a restore and its import of the history.
+    /// Voids the confirmation of each new [`Self::refund`] until the result is dropped. Hold it during a restore and its import of the history.
     #[must_use]
-    pub fn delay_refunds(&self) -> impl Send + use<> {
+    pub fn mark_restoring(&self) -> impl Send + use<> {
         self.restores.subscribe()
     }
 

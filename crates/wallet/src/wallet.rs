@@ -85,7 +85,7 @@ impl Wallet {
     /// [`Self::import_history`] from the indexers of the network file. If those fail, the result has a
     /// [`Progress::missing_transfer_count`].
     pub async fn restore(&self, policy: RestorePolicy) -> Result<Progress, WalletError> {
-        let _refund_guard = self.delay_refunds();
+        let _refund_guard = self.mark_restoring();
         self.restore_sequence(policy).await?;
         match self.import_history(&self.network.list_indexers(&self.signer.address)).await {
             Ok(()) | Err(WalletError::HistoryUnavailable(_)) => self.get_progress(),

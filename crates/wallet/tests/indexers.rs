@@ -62,7 +62,7 @@ async fn refused_credential_is_signed_again_for_the_time_of_the_validators() {
 }
 
 #[tokio::test]
-async fn confirmed_refund_waits_for_the_history_of_a_running_restore() {
+async fn confirmed_refund_does_not_overtake_the_history_of_a_running_restore() {
     let cluster = ServedCluster::start(TestNetwork::new(4, &[100, 100]), Role::Public);
     let (network, key) = (cluster.test.network.clone(), TestNetwork::derive_account_key(0));
     let config =
@@ -74,14 +74,47 @@ async fn confirmed_refund_waits_for_the_history_of_a_running_restore() {
     let slot = Slot { sender: (&key).into(), sequence: Sequence::ZERO };
     let transfer = Transfer::new(slot, vec![refund.get_payment().output.clone()]).unwrap();
     let certificate = cluster.test.certify_transfer(&transfer.sign(network.get_id(), &key));
-    client.submit_certificate(certificate).await.unwrap();
+    // Validators serve only the last certificate.
+    let last = cluster.test.certify_transfer(&cluster.test.sign_transfer(0, 1, &[(1, 1)]));
+    client.submit_certificate(certificate.clone()).await.unwrap();
+    client.submit_certificate(last).await.unwrap();
 
     let mut store = MemoryStore::default();
     initialize_store(&mut store, (&key).into(), KeyOrigin::Imported).unwrap();
     let wallet = Wallet::start(WalletMachine::open(network, key, store, [0; 32]).unwrap(), client);
+    let refund_guard = wallet.mark_restoring();
+    let progress = wallet.restore_sequence(RestorePolicy::Quorum).await.unwrap();
+    assert_eq!(progress.missing_transfer_count, 1);
     wallet.confirm_repeats(vec![refund.get_payment().key.clone()]).await.unwrap();
-    let (progress, result) =
-        tokio::join!(biased; wallet.restore(RestorePolicy::Quorum), wallet.refund(refund));
-    assert_eq!(progress.unwrap().missing_transfer_count, 0);
+    let result = wallet.refund(refund.clone()).await;
+    assert!(matches!(result, Err(WalletError::PossibleRepeat { .. })), "{result:?}");
+    wallet.import_certificates(vec![certificate]).await.unwrap();
+    drop(refund_guard);
+
+    wallet.confirm_repeats(vec![refund.get_payment().key.clone()]).await.unwrap();
+    let result = wallet.refund(refund).await;
     assert!(matches!(result, Err(WalletError::RefundExceeded { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn refund_is_stored_at_once_during_a_restore() {
+    let cluster = ServedCluster::start(TestNetwork::new(4, &[100, 100]), Role::Public);
+    let (network, key) = (cluster.test.network.clone(), TestNetwork::derive_account_key(0));
+    let config =
+        ClientConfig { timeout: Duration::from_secs(60), ..ClientConfig::new(Route::Direct) };
+    let client = Client::connect(network.clone(), config);
+    let credit = cluster.test.certify_transfer(&cluster.test.sign_transfer(1, 0, &[(0, 50)]));
+    let refund = Refund::new(&network, &credit.into(), None).unwrap();
+    let payment = refund.get_payment().clone();
+    let mut store = MemoryStore::default();
+    initialize_store(&mut store, (&key).into(), KeyOrigin::Generated).unwrap();
+    let wallet = Wallet::start(WalletMachine::open(network, key, store, [0; 32]).unwrap(), client);
+
+    let _refund_guard = wallet.mark_restoring();
+    // The call is dropped after its first poll, as by a timeout.
+    tokio::select! { biased; _ = wallet.refund(refund) => {}, () = std::future::ready(()) => {} }
+    let mut changed = payment;
+    changed.output.amount.0 -= 1;
+    let result = wallet.pay(changed).await;
+    assert!(matches!(result, Err(WalletError::KeyConflict(_))), "{result:?}");
 }

@@ -265,7 +265,7 @@ impl Wallet {
 
     /// Succeeds even if the indexers lack some of the other copies' transfers.
     async fn restore(&self, policy: RestorePolicy) -> Result<Progress, WalletError> {
-        let _refund_guard = self.handle.delay_refunds();
+        let _refund_guard = self.handle.mark_restoring();
         self.handle.restore_sequence(policy).await?;
         for url in &self.client.network.list_indexers(&self.signer.get_address()) {
             for sequences in self.handle.get_progress()?.into_missing_batches() {

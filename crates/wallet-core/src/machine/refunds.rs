@@ -22,6 +22,14 @@ impl<S: Store> WalletMachine<S> {
         Ok(())
     }
 
+    /// Voids the confirmation of the key of `payment`, unless the store already has that payment.
+    pub(crate) fn revoke_new_confirmation(&mut self, payment: &Payment) -> Result<(), WalletError> {
+        if self.read_statuses(slice::from_ref(payment))? == [PaymentStatus::Absent] {
+            self.confirmed_keys.remove(&payment.key);
+        }
+        Ok(())
+    }
+
     /// Records the refunds among `new_payments`, or fails if they exceed a registered payment.
     pub(super) fn record_refunds(&mut self, new_payments: &[&Payment]) -> Result<(), WalletError> {
         let mut accepted = HashSet::new();
