@@ -33,3 +33,6 @@ A browser can still be paid late in this way, as can a process that a signal kil
 A deadline in the request would cover both, but a gateway would compare it with its own clock, and so refuse every expiring payment of a wallet whose clock is behind. That was not built.
 
 **Tests.** `closed_client_resets_its_connection_to_a_gateway`, `abort_resets_the_silent_gateway_that_the_operation_has_left`, and `test_abandoned_request_resets_its_connection` in Python.
+
+A model that tested the reset of Node.js's loopback requests found that it was configured before the socket had connected. With the name `localhost`, a process could then spin at its exit, and the
+connection to a second address had no reset. It is now configured at the connection, and socket-reset.test.ts has a name with two addresses.

@@ -30,7 +30,13 @@ export async function fetchDirectly(
   agents.set(protocol, agent);
   const response = await new Promise<IncomingMessage>((resolve, reject) => {
     const options = { method, headers: Object.fromEntries(headers), agent, signal };
-    http.request(url, options, resolve).on("socket", configureSocket).on("error", reject).end(body);
+    const request = http.request(url, options, resolve).on("error", reject);
+    // A socket has no descriptor during the name lookup, and gets a new handle for each address.
+    request.on("socket", (socket) => {
+      if (!socket.connecting) configureSocket(socket);
+      else socket.once("connect", configureSocket.bind(undefined, socket));
+    });
+    request.end(body);
   });
   const { statusCode: status = 0, headersDistinct } = response;
   if (status >= 300 && status < 400) {

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
+import dns, { type LookupAddress } from "node:dns";
 import { once } from "node:events";
 import { type AddressInfo, createServer, type Socket } from "node:net";
 import { test } from "node:test";
@@ -19,9 +20,21 @@ function generateIdentity(): { key: string; cert: string } {
   return { key: text, cert: text };
 }
 
+/** Only the second address has a server, so Node.js replaces the socket's handle. */
+function resolveToTwoAddresses(
+  _name: string,
+  _options: unknown,
+  callback: (error: null, addresses: LookupAddress[]) => void,
+): void {
+  const addresses = ["127.0.0.2", "127.0.0.1"].map((address) => ({ address, family: 4 }));
+  setImmediate(callback, null, addresses);
+}
+
 // 0.0.0.0 reaches the same server, and does not count as loopback, so its request uses `fetch`.
-for (const origin of ["http://127.0.0.1", "https://127.0.0.1", "https://0.0.0.0"]) {
+const ORIGINS = ["http://127.0.0.1", "https://127.0.0.1", "https://0.0.0.0", "http://localhost"];
+for (const origin of ORIGINS) {
   test(`unanswered request to ${origin} ends with a reset`, async (context) => {
+    if (origin.endsWith("localhost")) context.mock.method(dns, "lookup", resolveToTwoAddresses);
     const identity = origin.startsWith("https") ? generateIdentity() : undefined;
     const server = createServer().listen(0, "127.0.0.1");
     context.after(() => server.close());
