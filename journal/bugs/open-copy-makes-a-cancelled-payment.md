@@ -25,8 +25,8 @@ The tag is stored before the second phase, so a lost response or a restart does 
 | A copy pays itself, which outdates the original | Histories and webhooks would show it, and an empty or frozen account cannot |
 | Chosen: four in a row, in a store with an identity, while it has stored payments and knows of no other device | Only a device that has never paid, and then cancels repeatedly, causes a needless confirmation |
 
-The first version counted the store's own cancellations too, and a tester's two contending devices blocked 11 and 12 payments before either had paid. Now all four slots must have other authors, and a ballot with
-another device number also shows that device.
+The first version counted the store's own cancellations too, and a tester's two contending devices blocked 11 and 12 payments before either had paid. Now all four slots must have other authors.
+For a while, a ballot with another device number also counted as a known device. A tester's copy with `device = 2` then cancelled a payment that its original made, in 13 of 48 races, so that rule is deleted.
 
 **Tests.** `crates/wallet/tests/machine/running_copies.rs`. One of them interleaves the requests, lost responses and restarts of two copies that both cancel, and failed at its third seed before the fix.
 

@@ -384,9 +384,7 @@ impl<S: Store> WalletMachine<S> {
             let is_valid = report.verify(&self.network, proposal, quorum);
             is_valid.then_some(report).ok_or(RetryReason::InvalidReply)
         });
-        report
-            .inspect(|report| self.record_ballot_authors(report))
-            .inspect_err(|_| self.route_failure_count += 1)
+        report.inspect_err(|_| self.route_failure_count += 1)
     }
 
     pub(super) fn handle_acceptor_report(

@@ -96,7 +96,6 @@ impl<S: Store> WalletMachine<S> {
         } else if self.can_complete_copy_marker()
             && self.state.has_queue_identity()
             && !self.state.has_other_devices()
-            && !self.has_seen_other_ballot
         {
             Some(MarkerScope::Stored)
         } else {
@@ -111,14 +110,6 @@ impl<S: Store> WalletMachine<S> {
             is_counted => is_counted.into(),
         };
         self.cancellation_run = CancellationRun { length, is_own };
-    }
-
-    /// Takes a verified `report`. A ballot shows another device before its first transfer does.
-    pub(super) fn record_ballot_authors(&mut self, report: &AcceptorReport) {
-        let states = report.states.iter().map(|state| &state.body);
-        let mut headers = states.flat_map(|each| each.accepted.into_iter().chain([each.promised]));
-        self.has_seen_other_ballot |=
-            headers.any(|header| header.ballot.nonce[0] != self.get_own_number());
     }
 
     /// Follows the withdrawal of the signed payments.

@@ -155,8 +155,6 @@ pub struct WalletMachine<S> {
     copy_check: CopyCheck,
     unpaid_reports: UnpaidReports,
     cancellation_run: CancellationRun,
-    /// Whether validators have shown a ballot with another device number since the opening.
-    has_seen_other_ballot: bool,
     conflict_check: ConflictCheck,
     funds_check: FundsCheck,
     wall_clock: WallClock,
@@ -228,7 +226,6 @@ impl<S: Store> WalletMachine<S> {
             copy_check: CopyCheck::default(),
             unpaid_reports: UnpaidReports::default(),
             cancellation_run: CancellationRun::default(),
-            has_seen_other_ballot: false,
             conflict_check: ConflictCheck::default(),
             funds_check: FundsCheck::default(),
             wall_clock: WallClock::default(),

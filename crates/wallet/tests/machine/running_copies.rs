@@ -112,12 +112,15 @@ fn store_keeps_its_other_payments_whichever_step_of_its_cancellation_fails() {
 
 /// Interleaves the requests and responses of both stores, each of which may cancel. Returns how many payments a store
 /// has reported as cancelled.
-fn run_seed(seed: u64) -> usize {
+fn run_seed(seed: u64, copy_number: Option<u8>) -> usize {
     const KEYS: [&str; 2] = ["a", "b"];
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut model = Model::new(100);
     model.requires_agreement = random.random();
     let mut copies = open_copies(&mut model, &KEYS, random.random(), 2);
+    if let Some(number) = copy_number {
+        copies[1].1.set_device(number).unwrap();
+    }
     let (mut actions, mut responses) = ([None, None], [None, None]);
     let cancellation_steps = [random.random_range(0..6), random.random_range(0..12)];
     let (first_index, mut results) = (random.random_range(0..2), Vec::new());
@@ -172,6 +175,12 @@ fn run_seed(seed: u64) -> usize {
 
 #[test]
 fn no_interleaving_of_two_copies_makes_a_cancelled_payment() {
-    let cancelled_count: usize = (0..SEED_COUNT).map(run_seed).sum();
+    let cancelled_count: usize = (0..SEED_COUNT).map(|seed| run_seed(seed, None)).sum();
+    assert!(cancelled_count > SEED_COUNT as usize / 2, "{cancelled_count}");
+}
+
+#[test]
+fn no_interleaving_with_a_numbered_copy_makes_a_cancelled_payment() {
+    let cancelled_count: usize = (0..SEED_COUNT).map(|seed| run_seed(seed, Some(2))).sum();
     assert!(cancelled_count > SEED_COUNT as usize / 2, "{cancelled_count}");
 }
