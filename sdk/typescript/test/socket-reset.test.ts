@@ -34,11 +34,11 @@ function resolveToTwoAddresses(
 const ORIGINS = ["http://127.0.0.1", "https://127.0.0.1", "https://0.0.0.0", "http://localhost"];
 for (const origin of ORIGINS) {
   test(`unanswered request to ${origin} ends with a reset`, async (context) => {
-    if (origin.endsWith("localhost")) context.mock.method(dns, "lookup", resolveToTwoAddresses);
     const identity = origin.startsWith("https") ? generateIdentity() : undefined;
     const server = createServer().listen(0, "127.0.0.1");
     context.after(() => server.close());
     await once(server, "listening");
+    if (origin.endsWith("localhost")) context.mock.method(dns, "lookup", resolveToTwoAddresses);
     const url = `${origin}:${String((server.address() as AddressInfo).port)}`;
     const client = new qp.Client(network, { gatewayUrls: [url], timeoutMs: 3000 });
     const address = network.formatAddress(qp.SigningKey.generate().publicKey);
