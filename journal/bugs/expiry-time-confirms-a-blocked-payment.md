@@ -9,4 +9,6 @@ Where it did not, as after `list_unfinished` in an SDK, it dropped the new expir
 
 **Fix.** The service's wallets always need a confirmation, and a blocked payment stores its expiry time. At that time it returns to the queue and expires. Before, it stayed `blocked` until the user acted.
 
-**Tests.** `expiry_time_does_not_confirm_a_blocked_payment`, `blocked_payment_keeps_the_expiry_time_of_a_repeat` and `blocked_payment_expires_without_a_confirmation`. **Cost.** None.
+A second model found that the service closed such an account with its timer, so the payment stayed `pending` until the next request. The account now stays active until that time.
+
+**Tests.** `blocked_payment_expires_without_a_further_request`, `expiry_time_does_not_confirm_a_blocked_payment`, `blocked_payment_keeps_the_expiry_time_of_a_repeat` and `blocked_payment_expires_without_a_confirmation`. **Cost.** None.

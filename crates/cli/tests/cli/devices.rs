@@ -2,7 +2,8 @@
 
 use std::{io, thread, time::Duration};
 
-use quorumpay_protocol::Network;
+use quorumpay_protocol::{Amount, Network, Output};
+use quorumpay_wallet::{Payment, WalletDirectory};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -183,4 +184,28 @@ fn simultaneous_copies_leave_the_account_unlocked() {
     }
     assert_eq!(run_simultaneously(&shell, &format!("wallet pay --to {shop} --amount 2")), [0; 2]);
     shell.wait_for_balance("shop", 1 + 2 + 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the flag confirms every unfinished key")]
+fn known_issue_resume_confirms_a_payment_that_was_not_waiting() {
+    let shell = Shell::start_devnet();
+    shell.create_funded_wallet("phone", 100);
+    let shop = shell.create_funded_wallet("shop", 1);
+    restore_laptop(&shell);
+    let network = Network::load(&shell.get_path("devnet/network.toml")).unwrap();
+    let recipient = network.parse_address(&shop).unwrap();
+    let output = Output { recipient, amount: Amount(7_000_000), memo: Default::default() };
+    let directory = WalletDirectory::open(shell.get_path("laptop")).unwrap();
+    let mut machine = directory.open_machine(network.into(), None).unwrap();
+    machine.enqueue(&[Payment { key: "order".parse().unwrap(), output }]).unwrap();
+    machine.commit_changes().unwrap();
+    drop(machine);
+
+    shell.run_command(&format!(
+        "wallet pay --wallet phone --to {shop} --amount 7 --idempotency-key order"
+    ));
+    let output = shell.build_command("wallet resume --wallet laptop --allow-repeat").output();
+    let exit_code = output.unwrap().status.code();
+    assert_ne!(exit_code, Some(0), "known issue: the flag confirms every unfinished key");
 }

@@ -223,3 +223,11 @@ fn known_issue_split_name_before_an_id_shifts_the_amount() {
 fn known_issue_split_name_before_an_empty_cell_shifts_the_amount() {
     assert_split_name_keeps_amount("department", "");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a split name shifts the amount")]
+fn known_issue_split_name_before_an_unknown_header_shifts_the_amount() {
+    let rows =
+        parse_template("address,name,Gross (USD),amount,memo\n$A,Smith,John,5000.00,4200.50");
+    assert!(rows.is_err(), "known issue: a split name shifts the amount");
+}

@@ -361,7 +361,10 @@ impl<'a> Worker<'a> {
 
     /// Returns whether there were any.
     async fn commit_changes(&mut self, progress: &Progress) -> Result<bool, ServiceError> {
-        let has_work = progress.unfinished_count + progress.undelivered_count > 0;
+        let has_work = progress.unfinished_count
+            + progress.undelivered_count
+            + progress.possibly_cancelled_count
+            > 0;
         let can_continue = self.has_open_action || self.machine.get_next_timeout().is_some();
         let is_active = (has_work || self.restore.is_some()) && can_continue;
         let votes = take(&mut self.payments.votes);

@@ -292,6 +292,15 @@ async fn expiry_time_does_not_confirm_a_blocked_payment() {
 }
 
 #[tokio::test]
+async fn blocked_payment_expires_without_a_further_request() {
+    let (service, _) = TestService::start_with_blocked_order().await;
+    let mut payment = service.build_payment("user-0", "order", "2");
+    payment["expires_at"] = json!(jiff::Timestamp::now() + Duration::from_secs(8));
+    service.submit_payment(&payment).await;
+    assert_eq!(service.wait_for_outcome("user-0", "order").await["status"], "expired");
+}
+
+#[tokio::test]
 async fn cancellation_that_gets_needs_restore_is_not_stored() {
     let mut service = TestService::start(1, None).await;
     service.set_outage(true);
