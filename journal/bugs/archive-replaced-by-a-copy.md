@@ -48,3 +48,5 @@ It costs the space of one copy for each file, while the original stays open. Seg
 
 A model that tested this fix deleted `archive.locks.index` within a second of a start, and it stayed missing in 3 of 3 runs: only the first periodic check opened the head, whose link count tells a deletion from a move.
 The archive now opens it at its start (`head_that_is_deleted_before_the_first_check_is_restored`).
+An outdated copy of a pruned archive's head still goes unnoticed, and the next start needs a recovery, in 3 of 3 runs: any file under that name is accepted
+(`known_issue_head_from_before_the_last_pruning_is_not_restored`).

@@ -444,3 +444,26 @@ fn head_that_is_deleted_before_the_first_check_is_restored() {
     while reader.restore_file(0).unwrap().is_some() {}
     assert!(fixture.data.save_image() == expected);
 }
+
+#[test]
+#[should_panic(expected = "known issue: an outdated head is accepted")]
+fn known_issue_head_from_before_the_last_pruning_is_not_restored() {
+    let (fixture, payloads) = (Fixture::new(1), make_payloads(0..4));
+    let mut archive = open_archive(&fixture, 0).unwrap();
+    archive.set_data_file_size(1);
+    append_payloads(&mut archive, &payloads).unwrap();
+    let reader = archive.get_reader();
+    reader.sync().unwrap();
+    let [earlier, expected] = [1, 3].map(|pruned_count| {
+        while reader.prune(pruned_count, 0).unwrap() {}
+        fixture.data.save_image()
+    });
+    let is_changed =
+        |name: &&String| earlier.get(*name).is_some_and(|each| *each != expected[*name]);
+    let head_name = expected.keys().find(is_changed).unwrap();
+    fixture.data.remove_file(head_name).unwrap();
+    let copy = fixture.data.open_file(head_name, OpenMode::Create).unwrap();
+    copy.write_all_at(&earlier[head_name], 0).unwrap();
+    while reader.restore_file(0).unwrap().is_some() {}
+    assert!(fixture.data.save_image() == expected, "known issue: an outdated head is accepted");
+}
