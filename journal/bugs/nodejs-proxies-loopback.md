@@ -14,3 +14,6 @@ The known issues of release 0.5.0 listed it. The other clients [already bypassed
 **Test.** "only a request that leaves loopback uses the application's proxy".
 
 **Cost.** Most tests in Node.js no longer use `fetch`. The browser's tests and one of `socket-reset.test.ts` do.
+
+A model that tested this client crashed Node.js about once in 3,000 payments that expired within 40 ms. An abort between the arrival of a whole response and its end destroyed the socket with an error, after Node.js
+had removed its listener. Each socket now keeps one, and loopback.test.ts aborts at those moments.

@@ -33,6 +33,8 @@ export async function fetchDirectly(
     const request = http.request(url, options, resolve).on("error", reject);
     // A socket has no descriptor during the name lookup, and gets a new handle for each address.
     request.on("socket", (socket) => {
+      // Node.js removes its listener when a response ends, and an abort's error can follow that.
+      if (!request.reusedSocket) socket.on("error", () => undefined);
       if (!socket.connecting) configureSocket(socket);
       else socket.once("connect", configureSocket.bind(undefined, socket));
     });
