@@ -14,3 +14,14 @@ A fifth script has [two devices sign 10 s apart](bugs/second-transfer-for-a-slot
 transfer is signed. A copy that accepts either, and requires that each order is paid once, passes. It was not run on 0.3.0.
 
 A model that had written none of the copies compared each with its original, and found the same faults and limits.
+
+## Release 0.6.0
+
+The first three copies show their bugs in 0.5.0 and pass now, in one run each. A model that had not written them found the first two as strict, and proposed the third's form. The last two only passed, and had no reviewer.
+
+| bug | why the original failed | adaptation |
+| --- | --- | --- |
+| A revoked slot blocks a restore | Its proxy waits for a revocation of kind 0 | It also accepts kind 4, which follows a suspension |
+| Confirmed payments of the service stay blocked | The service now detects the recovered backup | The watermarks go back with the store |
+| A reload of PostgreSQL loses confirmed commits | `cancelled` now needs a quorum, which the script has stopped | The crash follows the cancellation's 202 |
+| Duplicate records block the catch-up; a quorum's lock gets no attempt | They read with the retired request 25 | Request 39 |
